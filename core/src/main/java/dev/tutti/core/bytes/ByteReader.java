@@ -1,0 +1,115 @@
+package dev.tutti.core.bytes;
+
+import java.util.Arrays;
+
+/**
+ * A reusable big-endian cursor over a region of a byte array. A read past the region throws {@link
+ * MalformedDataException} before it allocates. Not thread-safe.
+ */
+public final class ByteReader {
+    private byte[] array = Bytes.EMPTY;
+    private int position;
+    private int limit;
+
+    public ByteReader() {}
+
+    public ByteReader(byte[] array) {
+        reset(array, 0, array.length);
+    }
+
+    public ByteReader(byte[] array, int offset, int length) {
+        reset(array, offset, length);
+    }
+
+    public ByteReader reset(byte[] newArray, int offset, int length) {
+        array = newArray;
+        position = offset;
+        limit = offset + length;
+        return this;
+    }
+
+    public byte[] array() {
+        return array;
+    }
+
+    /** Returns the offset of the next byte in {@link #array()}. */
+    public int position() {
+        return position;
+    }
+
+    public int remaining() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    /** Advances by byteCount and returns the offset of the skipped bytes in {@link #array()}. */
+    public int skip(int byteCount) {
+        int offset = position;
+        if (byteCount < 0 || byteCount > limit - offset) {
+            throw createOverrunException(byteCount);
+        }
+        position = offset + byteCount;
+        return offset;
+    }
+
+    private MalformedDataException createOverrunException(int byteCount) {
+        return new MalformedDataException("field of " + byteCount + " bytes exceeds the remaining " + remaining());
+    }
+
+    public int readUnsignedByte() {
+        return array[skip(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readUnsignedByte() != 0;
+    }
+
+    public int readUnsignedShort() {
+        return Bytes.getShort(array, skip(Short.BYTES)) & 0xFFFF;
+    }
+
+    public int readInt() {
+        return Bytes.getInt(array, skip(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return Bytes.getLong(array, skip(Long.BYTES));
+    }
+
+    public long readVarLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = array[skip(1)];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new MalformedDataException("varint is longer than 10 bytes");
+    }
+
+    /** Reads a varint that must be a non-negative int. */
+    public int readVarInt() {
+        if (position < limit && array[position] >= 0) {
+            return array[position++];
+        }
+        long value = readVarLong();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new MalformedDataException("varint " + Long.toUnsignedString(value) + " exceeds 31 bits");
+        }
+        return (int) value;
+    }
+
+    public byte[] readBytes(int byteCount) {
+        int offset = skip(byteCount);
+        return byteCount == 0 ? Bytes.EMPTY : Arrays.copyOfRange(array, offset, offset + byteCount);
+    }
+
+    /** Reads a field written by {@link ByteWriter#writeSizedBytes}. */
+    public byte[] readSizedBytes() {
+        return readBytes(readVarInt());
+    }
+}

@@ -1,0 +1,138 @@
+package dev.tutti.core.bytes;
+
+import java.util.Arrays;
+
+/** A growable, reusable, big-endian output buffer. Not thread-safe. */
+public final class ByteWriter {
+    private static final int DEFAULT_CAPACITY = 128;
+    private static final int MAX_RETAINED_CAPACITY = 1 << 20;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter() {
+        this(DEFAULT_CAPACITY);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    /** Returns the backing array, which the next write may replace. */
+    public byte[] array() {
+        return array;
+    }
+
+    public int length() {
+        return length;
+    }
+
+    /** Empties the buffer, and releases the backing array if one large message made it grow past 1 MiB. */
+    public ByteWriter clear() {
+        if (array.length > MAX_RETAINED_CAPACITY && length < array.length / 8) {
+            array = new byte[DEFAULT_CAPACITY];
+        }
+        length = 0;
+        return this;
+    }
+
+    /** Discards everything written at or after newLength. */
+    public void truncate(int newLength) {
+        length = newLength;
+    }
+
+    /** Appends byteCount bytes of unspecified content and returns their offset in {@link #array()}. */
+    public int reserve(int byteCount) {
+        int offset = length;
+        if (byteCount > array.length - offset) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(offset, byteCount), array.length * 2));
+        }
+        length = offset + byteCount;
+        return offset;
+    }
+
+    public ByteWriter writeByte(int value) {
+        int offset = reserve(1);
+        array[offset] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter writeBoolean(boolean value) {
+        return writeByte(value ? 1 : 0);
+    }
+
+    public ByteWriter writeShort(int value) {
+        int offset = reserve(Short.BYTES);
+        Bytes.putShort(array, offset, value);
+        return this;
+    }
+
+    public ByteWriter writeInt(int value) {
+        int offset = reserve(Integer.BYTES);
+        Bytes.putInt(array, offset, value);
+        return this;
+    }
+
+    public ByteWriter writeLong(long value) {
+        int offset = reserve(Long.BYTES);
+        Bytes.putLong(array, offset, value);
+        return this;
+    }
+
+    /** Writes value as unsigned LEB128. */
+    public ByteWriter writeVarLong(long value) {
+        while ((value & ~0x7FL) != 0) {
+            writeByte((int) value | 0x80);
+            value >>>= 7;
+        }
+        return writeByte((int) value);
+    }
+
+    /** Writes a non-negative value as unsigned LEB128. */
+    public ByteWriter writeVarInt(int value) {
+        return writeVarLong(value);
+    }
+
+    public ByteWriter writeBytes(byte[] source) {
+        return writeBytes(source, 0, source.length);
+    }
+
+    public ByteWriter writeBytes(byte[] source, int sourceOffset, int byteCount) {
+        int offset = reserve(byteCount);
+        System.arraycopy(source, sourceOffset, array, offset, byteCount);
+        return this;
+    }
+
+    /** Writes the length as a varint, then the bytes. */
+    public ByteWriter writeSizedBytes(byte[] source) {
+        return writeSizedBytes(source, 0, source.length);
+    }
+
+    public ByteWriter writeSizedBytes(byte[] source, int sourceOffset, int byteCount) {
+        return writeVarInt(byteCount).writeBytes(source, sourceOffset, byteCount);
+    }
+
+    /** Starts a field in the format of {@link #writeSizedBytes} whose length is not known yet. */
+    public int beginSizedBytes() {
+        return reserve(1);
+    }
+
+    /** Ends the field that {@link #beginSizedBytes} started at fieldOffset, and returns its content length. */
+    public int endSizedBytes(int fieldOffset) {
+        int contentLength = length - fieldOffset - 1;
+        int extraPrefixLength = (31 - Integer.numberOfLeadingZeros(contentLength | 1)) / 7;
+        if (extraPrefixLength > 0) {
+            reserve(extraPrefixLength);
+            System.arraycopy(array, fieldOffset + 1, array, fieldOffset + 1 + extraPrefixLength, contentLength);
+        }
+        int end = length;
+        length = fieldOffset;
+        writeVarInt(contentLength);
+        length = end;
+        return contentLength;
+    }
+
+    public byte[] toByteArray() {
+        return length == 0 ? Bytes.EMPTY : Arrays.copyOf(array, length);
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tutti.core.bytes;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/** Big-endian access to byte arrays, and the hash and checksum that all formats use. */
+public final class Bytes {
+    public static final byte[] EMPTY = new byte[0];
+
+    private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+    private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+    private Bytes() {}
+
+    public static short getShort(byte[] array, int offset) {
+        return (short) SHORT.get(array, offset);
+    }
+
+    public static int getInt(byte[] array, int offset) {
+        return (int) INT.get(array, offset);
+    }
+
+    public static long getLong(byte[] array, int offset) {
+        return (long) LONG.get(array, offset);
+    }
+
+    public static void putShort(byte[] array, int offset, int value) {
+        SHORT.set(array, offset, (short) value);
+    }
+
+    public static void putInt(byte[] array, int offset, int value) {
+        INT.set(array, offset, value);
+    }
+
+    public static void putLong(byte[] array, int offset, long value) {
+        LONG.set(array, offset, value);
+    }
+
+    /** Returns the 64-bit XXH3 hash. Wire and file formats depend on its values. */
+    public static long computeHash(byte[] array, int offset, int length) {
+        return HASHER.hashBytesToLong(array, offset, length);
+    }
+
+    public static long computeHash(byte[] array) {
+        return HASHER.hashBytesToLong(array);
+    }
+
+    /** Returns a hash of the ordered pair, for folding several hashes into one. */
+    public static long combineHashes(long first, long second) {
+        return HASHER.hashLongLongToLong(first, second);
+    }
+
+    /** Returns the CRC32C checksum. */
+    public static int computeChecksum(byte[] array, int offset, int length) {
+        var checksum = new CRC32C();
+        checksum.update(array, offset, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tutti.core.bytes;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * Serializes the records of control messages and metadata. Unknown fields are ignored, so a later version can add
+ * some. Thread-safe.
+ */
+public final class Cbor {
+    private static final ObjectMapper MAPPER = CBORMapper.builder()
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .build();
+
+    private Cbor() {}
+
+    public static byte[] encode(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (IOException e) {
+            throw new UncheckedIOException(
+                    "cannot serialize " + value.getClass().getName(), e);
+        }
+    }
+
+    public static <T> T decode(byte[] array, Class<T> type) {
+        return decode(array, 0, array.length, type);
+    }
+
+    /** @throws MalformedDataException if the bytes do not encode a value of the type */
+    public static <T> T decode(byte[] array, int offset, int length, Class<T> type) {
+        T value;
+        try {
+            value = MAPPER.readValue(array, offset, length, type);
+        } catch (IOException e) {
+            throw new MalformedDataException("invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
+        }
+        if (value == null) {
+            throw new MalformedDataException("invalid " + type.getSimpleName() + ": null");
+        }
+        return value;
+    }
+}

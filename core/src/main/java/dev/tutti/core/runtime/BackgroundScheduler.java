@@ -1,0 +1,27 @@
+package dev.tutti.core.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One shard's access to the node's budget for background work. A job submits one slice at a time; the scheduler
+ * delays slices while live latency is high, but never starves a job. Confined to the shard's event loop, on which the
+ * futures complete.
+ */
+public interface BackgroundScheduler {
+    enum JobKind {
+        /** Frees memory that writes wait for, so it is never delayed. */
+        FLUSH,
+        COMPACTION,
+        HINTS,
+        REPAIR,
+        MOVE,
+        AUDIT
+    }
+
+    /** Runs a slice of about 1 to 5 ms, which may block, as {@link WorkClass#BACKGROUND}. */
+    <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice);
+
+    /** Runs a slice of at most about 0.3 ms on the event loop, never inline. */
+    <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice);
+}

@@ -1,0 +1,10 @@
+package dev.tutti.core.runtime;
+
+/** A node's source of time. Thread-safe. */
+public interface Clock {
+    /** Returns microseconds since the Unix epoch. The value may be wrong and may jump in either direction. */
+    long getWallMicros();
+
+    /** Returns nanoseconds from an arbitrary origin. Compare values by subtraction. */
+    long getMonotonicNanos();
+}

@@ -1,0 +1,61 @@
+package dev.tutti.core.runtime;
+
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * A single thread that runs tasks to completion. Only {@link #execute} and {@link #getClock} may be called from other
+ * threads. A task that throws stops the node, because its internal state can no longer be trusted.
+ */
+public interface EventLoop extends Executor {
+    /** Queues a task; tasks from one thread run in order. Never runs it inline. */
+    @Override
+    void execute(Runnable task);
+
+    Clock getClock();
+
+    /** Returns this loop's generator, which differs between starts of a node. */
+    RandomGenerator getRandom();
+
+    Cancellable schedule(long delayNanos, Runnable task);
+
+    /**
+     * Runs task once, after the events that are ready now and before the loop sleeps. A task may register further
+     * ones, which also run before the loop sleeps. Batched work, such as a socket flush or a log sync, starts here.
+     */
+    void runAfterBatch(Runnable task);
+
+    /** Runs task on another thread. The future completes on this loop, exceptionally if task throws. */
+    <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task);
+
+    /** Runs task repeatedly with periodNanos between runs, for as long as the loop lives. */
+    default void scheduleRepeatedly(long periodNanos, Runnable task) {
+        schedule(periodNanos, () -> {
+            task.run();
+            scheduleRepeatedly(periodNanos, task);
+        });
+    }
+
+    /** Returns a future that completes on this loop after delayNanos. */
+    default CompletableFuture<Void> delay(long delayNanos) {
+        var future = new CompletableFuture<Void>();
+        schedule(delayNanos, () -> future.complete(null));
+        return future;
+    }
+
+    /**
+     * Ends a chain of futures whose failure is a bug: if future fails, its exception is thrown on this loop instead of
+     * being lost.
+     */
+    default void requireSuccess(CompletableFuture<?> future) {
+        var _ = future.whenComplete((_, failure) -> {
+            if (failure != null) {
+                execute(() -> {
+                    throw new IllegalStateException("asynchronous task failed", failure);
+                });
+            }
+        });
+    }
+}

@@ -1,0 +1,25 @@
+package dev.tutti.core.runtime;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/** An open file. Reads may be concurrent. Every method but {@link #tryRead} blocks. */
+public interface FileHandle extends Closeable {
+    /**
+     * Reads exactly length bytes.
+     *
+     * @throws java.io.EOFException if the file ends first
+     */
+    void read(long position, byte[] target, int offset, int length) throws IOException;
+
+    /** Reads exactly length bytes if that needs no disk access; otherwise returns false. Safe on an event loop. */
+    boolean tryRead(long position, byte[] target, int offset, int length) throws IOException;
+
+    /** @throws DiskFullException if space ran out, possibly after a partial write */
+    void write(long position, byte[] source, int offset, int length) throws IOException;
+
+    /** Makes content and size durable. After a failure the unsynced writes are lost, whatever later calls return. */
+    void sync() throws IOException;
+
+    long getSize() throws IOException;
+}

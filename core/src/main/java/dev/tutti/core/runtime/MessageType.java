@@ -1,0 +1,11 @@
+package dev.tutti.core.runtime;
+
+/** The kinds of internode message. The ordinal is the wire code, so constants are only appended. */
+public enum MessageType {
+    RPC_REQUEST,
+    RPC_RESPONSE,
+    WRITE_REQUEST,
+    WRITE_RESPONSE,
+    READ_REQUEST,
+    READ_RESPONSE
+}

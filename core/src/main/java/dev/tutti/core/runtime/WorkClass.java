@@ -1,0 +1,11 @@
+package dev.tutti.core.runtime;
+
+/** Selects the threads that run a blocking task, so that one class of work never queues behind another. */
+public enum WorkClass {
+    /** Latency-critical durable writes. One loop's tasks run one at a time, in submission order. */
+    LOG,
+    /** Disk reads for which a client waits. Tasks run concurrently. */
+    READ,
+    /** Flushes, compaction, scans and transfers, at low priority. Tasks run concurrently. */
+    BACKGROUND
+}
