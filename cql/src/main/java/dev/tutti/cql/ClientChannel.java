@@ -1,0 +1,21 @@
+package dev.tutti.cql;
+
+import dev.tutti.core.bytes.ByteWriter;
+
+/** The socket side of a {@link CqlConnection}. Called only on the connection's loop. */
+public interface ClientChannel {
+    /**
+     * Returns the buffer of bytes not yet sent. The connection appends whole frames and then calls {@link
+     * #requestFlush}, within one task, so the channel may drain or replace the buffer between tasks.
+     */
+    ByteWriter getOutput();
+
+    /** Signals that the output holds new frames. Called once per frame; the channel batches its socket writes. */
+    void requestFlush();
+
+    /** Sends the pending output, then closes the socket. */
+    void closeAfterFlush();
+
+    /** Returns the client's address, for logs and reports. */
+    String getRemoteAddress();
+}

@@ -1,0 +1,23 @@
+package dev.tutti.cql;
+
+import dev.tutti.cql.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** Receives one call per answered statement, on the connection's loop. Implementations must be cheap. */
+public interface RequestObserver {
+    /** What a statement does. OTHER covers schema, roles, system tables and statements that failed to compile. */
+    enum RequestKind {
+        READ,
+        WRITE,
+        OTHER
+    }
+
+    /**
+     * Records a request.
+     *
+     * @param error null on success
+     * @param description the statement's verb and table, such as {@code SELECT zolt.likes}; never holds client values
+     */
+    void recordRequest(
+            int shardIndex, RequestKind kind, @Nullable ErrorCode error, long latencyNanos, String description);
+}
