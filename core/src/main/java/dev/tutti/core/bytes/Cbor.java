@@ -1,7 +1,8 @@
 package dev.tutti.core.bytes;
 
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
@@ -9,14 +10,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Serializes the records of control messages and metadata. Unknown fields are ignored, so a later version can add
+ * Serializes the records of control messages and metadata. Only a record's components are written. Unknown fields are ignored, so a later version can add
  * some. Thread-safe.
  */
 public final class Cbor {
     private static final ObjectMapper MAPPER = CBORMapper.builder()
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
-            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
 
     private Cbor() {}
