@@ -1,0 +1,56 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+
+/**
+ * Atoms of one partition that become visible together.
+ *
+ * @param rows a row list; see {@link RowCursor}. Immutable once the coordinator has sent it.
+ */
+public record Mutation(PartitionKey key, byte[] rows) {
+    /** The extremes of the times of a mutation's atoms, in microseconds. */
+    public record Times(long minTimestamp, long maxTimestamp, long minStamp, long maxStamp) {}
+
+    /** Sets the stamp of every atom, in place. All atoms must have had one stamp, or the rows lose canonical form. */
+    public void assignStamp(long stamp) {
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                atom.overwriteStamp(stamp);
+            }
+        }
+    }
+
+    /** @throws dev.tutti.core.bytes.MalformedDataException if rows cannot be parsed */
+    public Times computeTimes() {
+        long minTimestamp = Long.MAX_VALUE;
+        long maxTimestamp = Long.MIN_VALUE;
+        long minStamp = Long.MAX_VALUE;
+        long maxStamp = Long.MIN_VALUE;
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                minTimestamp = Math.min(minTimestamp, atom.timestamp());
+                maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
+                minStamp = Math.min(minStamp, atom.stamp());
+                maxStamp = Math.max(maxStamp, atom.stamp());
+            }
+        }
+        return new Times(minTimestamp, maxTimestamp, minStamp, maxStamp);
+    }
+
+    public long computeHash() {
+        return Bytes.combineHashes(Bytes.computeHash(rows) + key.tableId(), Bytes.computeHash(key.bytes()));
+    }
+
+    public void writeTo(ByteWriter output) {
+        key.writeTo(output);
+        output.writeSizedBytes(rows);
+    }
+
+    public static Mutation readFrom(ByteReader input) {
+        return new Mutation(PartitionKey.readFrom(input), input.readSizedBytes());
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A read of one partition: its header, and the regular rows in slices.
+ *
+ * @param slices ascending, disjoint and each non-empty; with none, only the header is read
+ * @param isReversed whether liveRowLimit counts from the last row
+ * @param liveRowLimit the read stops after this many regular rows that have a live atom
+ * @param nowSeconds the time that decides expiry, the same on every replica
+ * @param hiddenColumnIds dropped columns, whose atoms are omitted
+ * @param repairedStamp a range watermark known before the read began. Dead atoms with a stamp at or below it are
+ *     omitted, since every replica has applied them. The coordinator sets it.
+ */
+public record ReadCommand(
+        PartitionKey key,
+        List<RowSlice> slices,
+        boolean isReversed,
+        int liveRowLimit,
+        long nowSeconds,
+        List<Integer> hiddenColumnIds,
+        long repairedStamp) {
+
+    public ReadCommand(PartitionKey key, List<RowSlice> slices, boolean isReversed, int liveRowLimit, long nowSeconds) {
+        this(key, slices, isReversed, liveRowLimit, nowSeconds, List.of(), Long.MIN_VALUE);
+    }
+
+    /** Returns this command with the fields that the coordinator sets. */
+    public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedStamp) {
+        return new ReadCommand(key, slices, isReversed, liveRowLimit, nowSeconds, newHiddenColumnIds, newRepairedStamp);
+    }
+
+    /** Returns the command that reads what lies beyond a {@link ReadResult#boundary}. */
+    public ReadCommand resumeAt(byte[] boundary, int newLiveRowLimit) {
+        return restrictTo(isReversed ? selectBelow(boundary) : selectFrom(boundary), newLiveRowLimit);
+    }
+
+    /** Returns the command that reads only what lies before a {@link ReadResult#boundary}. */
+    public ReadCommand stopAt(byte[] boundary) {
+        return restrictTo(isReversed ? selectFrom(boundary) : selectBelow(boundary), liveRowLimit);
+    }
+
+    private static RowSlice selectBelow(byte[] boundary) {
+        return new RowSlice(RowSlice.ALL.start(), boundary);
+    }
+
+    private static RowSlice selectFrom(byte[] boundary) {
+        return new RowSlice(boundary, RowSlice.ALL.end());
+    }
+
+    private ReadCommand restrictTo(RowSlice bounds, int newLiveRowLimit) {
+        List<RowSlice> restricted = slices.stream()
+                .map(bounds::intersect)
+                .filter(slice -> !slice.isEmpty())
+                .toList();
+        return new ReadCommand(
+                key, restricted, isReversed, newLiveRowLimit, nowSeconds, hiddenColumnIds, repairedStamp);
+    }
+
+    public void writeTo(ByteWriter output) {
+        key.writeTo(output);
+        output.writeVarInt(slices.size()).writeVarInt(hiddenColumnIds.size());
+        for (int index = 0; index < slices.size(); index++) {
+            slices.get(index).writeTo(output);
+        }
+        for (int index = 0; index < hiddenColumnIds.size(); index++) {
+            output.writeVarInt(hiddenColumnIds.get(index));
+        }
+        output.writeBoolean(isReversed)
+                .writeVarInt(liveRowLimit)
+                .writeLong(nowSeconds)
+                .writeLong(repairedStamp);
+    }
+
+    public static ReadCommand readFrom(ByteReader input) {
+        PartitionKey key = PartitionKey.readFrom(input);
+        int sliceCount = input.readVarInt();
+        int hiddenColumnCount = input.readVarInt();
+        List<RowSlice> slices = sliceCount == 1 ? List.of(RowSlice.readFrom(input)) : new ArrayList<>();
+        while (slices.size() < sliceCount) {
+            slices.add(RowSlice.readFrom(input));
+        }
+        List<Integer> hiddenColumnIds = hiddenColumnCount == 0 ? List.of() : new ArrayList<>();
+        while (hiddenColumnIds.size() < hiddenColumnCount) {
+            hiddenColumnIds.add(input.readVarInt());
+        }
+        return new ReadCommand(
+                key,
+                slices,
+                input.readBoolean(),
+                input.readVarInt(),
+                input.readLong(),
+                hiddenColumnIds,
+                input.readLong());
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answer to a {@link ReadCommand}.
+ *
+ * @param rows a row list, ascending even for a reversed read. Nothing in it is shadowed, so a consumer ignores
+ *     tombstone rows and atoms that are not live; a row without a live atom does not exist.
+ * @param boundary null if the slices are exhausted. Otherwise rows covers only keys below it (at or above it, if
+ *     reversed), and may hold fewer live rows than the limit, even none: continue with {@link ReadCommand#resumeAt}.
+ */
+public record ReadResult(byte[] rows, byte @Nullable [] boundary) {
+    public static final ReadResult EMPTY = new ReadResult(Bytes.EMPTY, null);
+
+    public boolean hasSameContent(ReadResult other) {
+        return Arrays.equals(rows, other.rows) && Arrays.equals(boundary, other.boundary);
+    }
+
+    public long computeHash() {
+        long hash = Bytes.computeHash(rows);
+        return boundary == null ? hash : Bytes.combineHashes(hash, Bytes.computeHash(boundary));
+    }
+
+    public void writeTo(ByteWriter output) {
+        output.writeSizedBytes(rows).writeSizedBytes(boundary == null ? Bytes.EMPTY : boundary);
+    }
+
+    public static ReadResult readFrom(ByteReader input) {
+        byte[] rows = input.readSizedBytes();
+        byte[] boundary = input.readSizedBytes();
+        return new ReadResult(rows, boundary.length == 0 ? null : boundary);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import java.util.List;
+import java.util.function.Predicate;
+import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns a partition's merged rows into a {@link ReadResult}: removes shadowed and omitted atoms, counts live rows, and
+ * bounds the work of one read. Reusable; not thread-safe.
+ */
+public final class ReadResultBuilder {
+    /** A read stops after examining this many regular rows, live or not. */
+    public static final int MAX_EXAMINED_ROW_COUNT = 4096;
+
+    /** A read stops after its regular rows reach this size. */
+    public static final int MAX_RESULT_BYTES = 256 << 10;
+
+    private final ByteWriter output = new ByteWriter();
+    private final RowListWriter writer = new RowListWriter(output);
+    private final PartitionTombstones tombstones = new PartitionTombstones();
+    private final RowCursor sourceRow = new RowCursor();
+    private final AtomCursor atom = new AtomCursor();
+    private final Predicate<AtomCursor> visibilityFilter = this::isVisible;
+    private final IntArrayList sourceRowOffsets = new IntArrayList();
+
+    /** Where each regular row of a reversed read starts in output. */
+    private final IntArrayList reversedRowOffsets = new IntArrayList();
+
+    private ReadCommand command = new ReadCommand(PartitionKey.of(0, Bytes.EMPTY), List.of(), false, 0, 0);
+    private long deletionTimestamp;
+    private int headerLength;
+    private int examinedRowCount;
+    private int liveRowCount;
+    private byte @Nullable [] boundary;
+
+    /** Starts a result. Add all header rows, then regular rows, then call {@link #finish}. */
+    public void begin(ReadCommand newCommand) {
+        command = newCommand;
+        output.clear();
+        tombstones.clear();
+        reversedRowOffsets.clear();
+        headerLength = 0;
+        examinedRowCount = 0;
+        liveRowCount = 0;
+        boundary = null;
+    }
+
+    /** Adds the current row, which is not regular. Header rows come in ascending order in either direction. */
+    public void addHeaderRow(RowCursor row) {
+        if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(RowKeys.decodeRangeTombstone(row))) {
+            appendVisibleAtoms(row);
+            headerLength = output.length();
+        }
+    }
+
+    /**
+     * Adds the current row, which lies in a slice. Rows come in the direction of the read.
+     *
+     * @return false if the result is full, in which case the row was not added and no further row may be
+     */
+    public boolean addRegularRow(RowCursor row) {
+        if (liveRowCount >= command.liveRowLimit()
+                || examinedRowCount >= MAX_EXAMINED_ROW_COUNT
+                || output.length() - headerLength >= MAX_RESULT_BYTES) {
+            boundary = command.isReversed() ? RowKeys.computeSuccessor(row.copyKey()) : row.copyKey();
+            return false;
+        }
+        examinedRowCount++;
+        if (command.isReversed()) {
+            reversedRowOffsets.addInt(output.length());
+        }
+        if (appendVisibleAtoms(row)) {
+            liveRowCount++;
+        }
+        return true;
+    }
+
+    public ReadResult finish() {
+        if (output.length() == 0 && boundary == null) {
+            return ReadResult.EMPTY;
+        }
+        if (reversedRowOffsets.size() < 2) {
+            return new ReadResult(output.toByteArray(), boundary);
+        }
+        var ascending = new ByteWriter(output.length()).writeBytes(output.array(), 0, headerLength);
+        int end = output.length();
+        for (int index = reversedRowOffsets.size() - 1; index >= 0; index--) {
+            int start = reversedRowOffsets.getInt(index);
+            ascending.writeBytes(output.array(), start, end - start);
+            end = start;
+        }
+        return new ReadResult(ascending.array(), boundary);
+    }
+
+    /** Answers a command from a row list that holds the partition's header and all its rows in the slices. */
+    public ReadResult build(ReadCommand newCommand, byte[] rows) {
+        return build(newCommand, rows, 0, rows.length);
+    }
+
+    public ReadResult build(ReadCommand newCommand, byte[] array, int offset, int length) {
+        begin(newCommand);
+        sourceRowOffsets.clear();
+        RowCursor row = sourceRow.reset(array, offset, length);
+        boolean hasRow = row.next();
+        for (; hasRow && !row.isRegular(); hasRow = row.next()) {
+            addHeaderRow(row);
+        }
+        List<RowSlice> slices = command.slices();
+        for (int index = 0; index < slices.size(); index++) {
+            RowSlice slice = slices.get(index);
+            while (hasRow && row.compareKey(slice.start()) < 0) {
+                hasRow = row.next();
+            }
+            for (; hasRow && row.compareKey(slice.end()) < 0; hasRow = row.next()) {
+                if (command.isReversed()) {
+                    sourceRowOffsets.addInt(row.rowOffset());
+                } else if (!addRegularRow(row)) {
+                    return finish();
+                }
+            }
+        }
+        for (int index = sourceRowOffsets.size() - 1; index >= 0; index--) {
+            int rowOffset = sourceRowOffsets.getInt(index);
+            if (!row.reset(array, rowOffset, offset + length - rowOffset).next() || !addRegularRow(row)) {
+                break;
+            }
+        }
+        return finish();
+    }
+
+    /** Returns whether the row has a live atom. */
+    private boolean appendVisibleAtoms(RowCursor row) {
+        deletionTimestamp = tombstones.visitRow(row);
+        boolean isLive = false;
+        int visibleCount = 0;
+        int atomCount = 0;
+        for (atom.reset(row); atom.next(); atomCount++) {
+            if (isVisible(atom)) {
+                visibleCount++;
+                isLive |= atom.isLive(command.nowSeconds());
+            }
+        }
+        if (visibleCount == atomCount) {
+            writer.copyRow(row);
+        } else if (visibleCount > 0) {
+            writer.copyRow(row, visibilityFilter);
+        }
+        return isLive;
+    }
+
+    private boolean isVisible(AtomCursor candidate) {
+        return candidate.timestamp() > deletionTimestamp
+                && (candidate.isLive(command.nowSeconds()) || candidate.stamp() > command.repairedStamp())
+                && (command.hiddenColumnIds().isEmpty()
+                        || !command.hiddenColumnIds().contains(candidate.columnId()));
+    }
+
+    private boolean overlapsSlices(RowSlice deleted) {
+        return command.slices().stream()
+                .anyMatch(slice -> !slice.intersect(deleted).isEmpty());
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import java.util.Arrays;
+
+/**
+ * A reusable cursor over a row list: {@code (sized rowKey, sized body)*} in ascending order of unsigned key bytes.
+ * See {@link RowKeys} and {@link Atoms}. Offsets refer to {@link #array()}.
+ */
+public final class RowCursor {
+    private final ByteReader reader = new ByteReader();
+    private int rowOffset;
+    private int keyOffset;
+    private int keyLength;
+    private int bodyOffset;
+    private int bodyLength;
+
+    /** Positions the cursor before the first row. */
+    public RowCursor reset(byte[] rows) {
+        return reset(rows, 0, rows.length);
+    }
+
+    public RowCursor reset(byte[] array, int offset, int length) {
+        reader.reset(array, offset, length);
+        return this;
+    }
+
+    /** Moves to the next row and returns whether there is one. */
+    public boolean next() {
+        ByteReader input = reader;
+        if (!input.hasRemaining()) {
+            return false;
+        }
+        rowOffset = input.position();
+        keyLength = input.readVarInt();
+        keyOffset = input.skip(keyLength);
+        bodyLength = input.readVarInt();
+        bodyOffset = input.skip(bodyLength);
+        return true;
+    }
+
+    public byte[] array() {
+        return reader.array();
+    }
+
+    /** Returns where the row's entry starts. The entry by itself is a valid row list. */
+    public int rowOffset() {
+        return rowOffset;
+    }
+
+    public int rowLength() {
+        return bodyOffset + bodyLength - rowOffset;
+    }
+
+    /** Returns where the row list ends. */
+    public int endOffset() {
+        return reader.position() + reader.remaining();
+    }
+
+    public int keyOffset() {
+        return keyOffset;
+    }
+
+    public int keyLength() {
+        return keyLength;
+    }
+
+    public int bodyOffset() {
+        return bodyOffset;
+    }
+
+    public int bodyLength() {
+        return bodyLength;
+    }
+
+    /** Returns the first byte of the key, one of the kinds in {@link RowKeys}. */
+    public byte keyKind() {
+        return array()[keyOffset];
+    }
+
+    public boolean isRegular() {
+        return keyKind() == RowKeys.REGULAR;
+    }
+
+    public byte[] copyKey() {
+        return Arrays.copyOfRange(array(), keyOffset, keyOffset + keyLength);
+    }
+
+    public int compareKey(byte[] key) {
+        return Arrays.compareUnsigned(array(), keyOffset, keyOffset + keyLength, key, 0, key.length);
+    }
+
+    public int compareKey(RowCursor other) {
+        return Arrays.compareUnsigned(
+                array(),
+                keyOffset,
+                keyOffset + keyLength,
+                other.array(),
+                other.keyOffset,
+                other.keyOffset + other.keyLength);
+    }
+}

@@ -1,0 +1,80 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.Bytes;
+import java.util.List;
+
+/**
+ * The one merge function: commutative, associative and idempotent. Per cell it keeps the atom that is greatest by
+ * {@link AtomCursor#comparePrecedence}, unless a tombstone of the same row shadows it. {@link PartitionTombstones}
+ * applies tombstones that cover several rows. Reusable; not thread-safe.
+ */
+public final class RowMerger {
+    private final RowCursor leftRow = new RowCursor();
+    private final RowCursor rightRow = new RowCursor();
+    private final AtomCursor leftAtom = new AtomCursor();
+    private final AtomCursor rightAtom = new AtomCursor();
+    private final RowListWriter scratch = new RowListWriter();
+
+    /** Appends the merge of two current rows that have equal keys. */
+    public void mergeRow(RowCursor left, RowCursor right, RowListWriter output) {
+        output.beginRow(left);
+        boolean hasLeft = leftAtom.reset(left).next();
+        boolean hasRight = rightAtom.reset(right).next();
+        while (hasLeft || hasRight) {
+            int order = !hasRight ? -1 : !hasLeft ? 1 : leftAtom.compareCell(rightAtom);
+            boolean isLeftKept = order < 0 || (order == 0 && leftAtom.comparePrecedence(rightAtom) >= 0);
+            output.copyAtom(isLeftKept ? leftAtom : rightAtom);
+            if (order <= 0) {
+                hasLeft = leftAtom.next();
+            }
+            if (order >= 0) {
+                hasRight = rightAtom.next();
+            }
+        }
+        output.endRow();
+    }
+
+    /** Appends the merge of the rows that follow the positions of two cursors. */
+    public void mergeRowLists(RowCursor left, RowCursor right, RowListWriter output) {
+        boolean hasLeft = left.next();
+        boolean hasRight = right.next();
+        while (hasLeft && hasRight) {
+            int order = left.compareKey(right);
+            if (order == 0) {
+                mergeRow(left, right, output);
+            } else {
+                output.copyRow(order < 0 ? left : right);
+            }
+            if (order <= 0) {
+                hasLeft = left.next();
+            }
+            if (order >= 0) {
+                hasRight = right.next();
+            }
+        }
+        if (hasLeft || hasRight) {
+            RowCursor rest = hasLeft ? left : right;
+            output.output().writeBytes(rest.array(), rest.rowOffset(), rest.endOffset() - rest.rowOffset());
+        }
+    }
+
+    /** Returns the merge of two row lists, which is one of the arguments if the other is empty. */
+    public byte[] mergeRowLists(byte[] left, byte[] right) {
+        if (left.length == 0 || right.length == 0) {
+            return left.length == 0 ? right : left;
+        }
+        scratch.output().clear();
+        mergeRowLists(leftRow.reset(left), rightRow.reset(right), scratch);
+        return scratch.output().toByteArray();
+    }
+
+    /** Returns the merge of any number of row lists, in O(bytes * log(count)). It also serves to sort rows or atoms. */
+    public byte[] mergeRowLists(List<byte[]> rowLists) {
+        int count = rowLists.size();
+        if (count <= 1) {
+            return count == 0 ? Bytes.EMPTY : rowLists.getFirst();
+        }
+        return mergeRowLists(
+                mergeRowLists(rowLists.subList(0, count / 2)), mergeRowLists(rowLists.subList(count / 2, count)));
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import java.util.Arrays;
+
+/** The regular rows whose keys are at or above start and below end. */
+public record RowSlice(byte[] start, byte[] end) {
+    public static final RowSlice ALL = new RowSlice(RowKeys.REGULAR_START, RowKeys.END);
+
+    /** Returns the slice of exactly one row. */
+    public static RowSlice ofRow(byte[] rowKey) {
+        return new RowSlice(rowKey, RowKeys.computeSuccessor(rowKey));
+    }
+
+    public static RowSlice ofPrefix(byte[] keyPrefix) {
+        return new RowSlice(keyPrefix, RowKeys.computePrefixEnd(keyPrefix));
+    }
+
+    public boolean isEmpty() {
+        return Arrays.compareUnsigned(start, end) >= 0;
+    }
+
+    /** Returns the rows in both slices; the result may be empty. */
+    public RowSlice intersect(RowSlice other) {
+        return new RowSlice(
+                Arrays.compareUnsigned(start, other.start) >= 0 ? start : other.start,
+                Arrays.compareUnsigned(end, other.end) <= 0 ? end : other.end);
+    }
+
+    public void writeTo(ByteWriter output) {
+        output.writeSizedBytes(start).writeSizedBytes(end);
+    }
+
+    public static RowSlice readFrom(ByteReader input) {
+        return new RowSlice(input.readSizedBytes(), input.readSizedBytes());
+    }
+}
