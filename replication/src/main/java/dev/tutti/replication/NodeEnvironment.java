@@ -1,0 +1,18 @@
+package dev.tutti.replication;
+
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.Transport;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Everything nondeterministic that a node uses. The server supplies real threads, sockets and files; the simulator
+ * supplies seeded ones.
+ *
+ * @param shards indexed by shard; the count must not change for the life of dataDirectory
+ */
+public record NodeEnvironment(Loop control, List<Loop> shards, FileSystem fileSystem, Path dataDirectory) {
+    /** An event loop and its messaging. */
+    public record Loop(EventLoop eventLoop, Transport transport) {}
+}

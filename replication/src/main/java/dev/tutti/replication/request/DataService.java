@@ -1,0 +1,29 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+
+/** Coordinates requests for any partition of the cluster. Each shard loop has its own instance, confined to it. */
+public interface DataService {
+    /** Returns a timestamp for a write whose client gave none: the wall clock, strictly increasing on this loop. */
+    long generateTimestamp();
+
+    /**
+     * Stamps and replicates a mutation, whose rows it takes ownership of and modifies. Timestamps too far in the
+     * future or past fail with {@link RequestFailure.Invalid}.
+     */
+    void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback);
+
+    /**
+     * Returns the merge of the replicas' answers, once it is durable on as many replicas as consistency requires. The
+     * caller continues from {@link ReadResult#boundary} until it has enough live rows.
+     */
+    void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback);
+
+    /**
+     * Returns the first page of a listing; follow {@link PartitionPage#next} for the rest. The span may be the whole
+     * ring: empty ranges are skipped with growing concurrency, so a page is empty only if it is the last.
+     */
+    void listPartitions(ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback);
+}

@@ -1,0 +1,30 @@
+package dev.tutti.replication.request;
+
+/** Why a request did not succeed. Each kind makes its own guarantee about a write. */
+public sealed interface RequestFailure {
+    /** Names the cause, for the client's error message. */
+    String message();
+
+    /** Returns whether a write may have been applied at some replica. */
+    default boolean isOutcomeUnknown() {
+        return this instanceof TimedOut || this instanceof Failed;
+    }
+
+    /** Nothing was sent: too few replicas are alive. */
+    record Unavailable(int requiredCount, int aliveCount, String message) implements RequestFailure {}
+
+    /** Nothing was sent: the coordinator has too much work in flight. */
+    record Overloaded(String message) implements RequestFailure {}
+
+    /** Nothing was sent: this node cannot coordinate now, but another may. */
+    record NotCoordinating(String message) implements RequestFailure {}
+
+    /** Nothing was sent: the request breaks a rule, such as a limit on timestamps, or its table does not exist. */
+    record Invalid(String message) implements RequestFailure {}
+
+    /** Outcome unknown: too few replicas answered before the deadline. */
+    record TimedOut(int requiredCount, int receivedCount, String message) implements RequestFailure {}
+
+    /** Outcome unknown: so many replicas refused or disconnected that the consistency level cannot be reached. */
+    record Failed(int requiredCount, int receivedCount, int failureCount, String message) implements RequestFailure {}
+}
