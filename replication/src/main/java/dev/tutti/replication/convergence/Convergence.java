@@ -1,0 +1,76 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Endpoint;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * One shard's anti-entropy state, as the request path sees it. Confined to the shard's event loop, on which all futures
+ * complete. Methods that take a range run in constant time without allocating. Stamps are in microseconds.
+ */
+public interface Convergence {
+    /** The watermark of a range about which nothing is known. It is below every stamp. */
+    long NO_WATERMARK = 0;
+
+    /** Starts rounds. The future completes once the disk has been checked against the reachable witnesses. */
+    CompletableFuture<Void> start();
+
+    /** Adopts the shard's current metadata. Call it in the task that publishes the metadata to the request path. */
+    void onMetadataChanged();
+
+    /** Returns the stamp at or below which the replica must refuse live writes and hints. It never decreases. */
+    long getSeal();
+
+    /**
+     * Records a live write or hint, in the task that checked it against {@link #getSeal} and handed it to storage.
+     * Recording a write twice, or on only some replicas, is safe: it costs a scan.
+     *
+     * @param hash the same on every replica that admits the write
+     */
+    void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash);
+
+    /** Records that an admitted write did not become durable, in the task that learns of the failure. */
+    void recordLostWrite(int keyspaceId, int range, long stamp);
+
+    /**
+     * Returns whether this replica's acknowledgement may count toward a quorum. A replica should admit writes to the
+     * ranges that it owns even while this is false.
+     */
+    boolean canAcknowledgeWrites(int keyspaceId, int range);
+
+    ReadReadiness getReadReadiness(int keyspaceId, int range);
+
+    /**
+     * Returns a stamp such that every replica of the range has every atom at or below it, or one that supersedes it;
+     * {@link #NO_WATERMARK} if this shard does not replicate the range.
+     */
+    long getRangeWatermark(int keyspaceId, int range);
+
+    /**
+     * Makes target pull a partition from source. When the future succeeds, target durably has every atom of the
+     * partition that source exposed when this method was called, applied atomically. Either endpoint may be this one.
+     * The future fails after a timeout at the latest.
+     */
+    CompletableFuture<Void> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key);
+
+    /**
+     * Runs rounds at once. The future completes when the watermark of every range of this shard has passed the time of
+     * the call, and fails if a replica is unreachable.
+     *
+     * @param isFull whether to also audit all data, whatever the watermarks say
+     */
+    CompletableFuture<Void> repairNow(boolean isFull);
+
+    /**
+     * Lets ranges that only lack confirmation by peers after a restart answer reads. If the disk was rolled back,
+     * reads may then miss acknowledged writes.
+     *
+     * @return the number of ranges that became readable
+     */
+    int overrideReadReadiness();
+
+    /** Returns whether this shard has no backlog to pull from any reachable peer, so that reads may prefer it. */
+    boolean isCaughtUp();
+
+    ConvergenceStatus getStatus();
+}

@@ -1,0 +1,54 @@
+package dev.tutti.replication.convergence;
+
+import java.util.List;
+
+/**
+ * A snapshot of one shard's convergence state. Counters start at zero when the node starts.
+ *
+ * @param rangeCount the (keyspace, range) units that the shard replicates
+ * @param minWatermarkMicros the lowest range watermark, or the wall time if rangeCount is zero
+ * @param watermarkLagMillis the wall time minus minWatermarkMicros
+ * @param laggingPeers the peers that hold watermarks, and so tombstone purging, back
+ */
+public record ConvergenceStatus(
+        int rangeCount,
+        long minWatermarkMicros,
+        long watermarkLagMillis,
+        boolean isCaughtUp,
+        List<LaggingPeer> laggingPeers,
+        List<UnreadyRanges> unreadyRanges,
+        List<Move> moves,
+        Counters counters) {
+    /** @param lastFailure why the last round failed; empty if it did not */
+    public record LaggingPeer(String address, int shard, int rangeCount, long lagMillis, String lastFailure) {}
+
+    /** Ranges of one keyspace that are not {@link ReadReadiness#READY} for the same reason. */
+    public record UnreadyRanges(String keyspace, int rangeCount, String reason) {}
+
+    /**
+     * The progress of fills and rebuilds in one keyspace.
+     *
+     * @param remainingSeconds an estimate, or -1 before the first range has completed
+     */
+    public record Move(
+            String keyspace, int completedRangeCount, int totalRangeCount, long receivedBytes, long remainingSeconds) {}
+
+    /**
+     * @param scannedBytes row bytes read from storage for comparisons and transfers, the audit excluded
+     * @param sentRowBytes compressed rows sent
+     * @param sentDigestBytes hashes sent to find the rows that differ
+     * @param auditRepairedRowCount rows that the audit found missing below the watermark; above zero, it indicates a
+     *     damaged disk or a bug
+     */
+    public record Counters(
+            long roundCount,
+            long scannedRangeCount,
+            long scannedBytes,
+            long sentRowBytes,
+            long sentDigestBytes,
+            long receivedRowCount,
+            long readRepairCount,
+            long rebuiltRangeCount,
+            long auditedRangeCount,
+            long auditRepairedRowCount) {}
+}
