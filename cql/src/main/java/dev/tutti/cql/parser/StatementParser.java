@@ -1,0 +1,87 @@
+package dev.tutti.cql.parser;
+
+import dev.tutti.cql.parser.CqlParser.StatementContext;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.types.CqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.antlr.v4.runtime.BaseErrorListener;
+import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.Recognizer;
+import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.atn.PredictionMode;
+
+/** Parses CQL text into the grammar's typed syntax tree, in bounded stack and memory. Thread-safe. */
+public final class StatementParser {
+    public static final int MAX_NESTING_DEPTH = 32;
+
+    /** Bounds the syntax tree, at about 200 bytes per token. */
+    private static final int MAX_TOKEN_COUNT = 500_000;
+
+    private static final BaseErrorListener THROWING_LISTENER = new BaseErrorListener() {
+        @Override
+        public void syntaxError(
+                Recognizer<?, ?> recognizer,
+                Object offendingSymbol,
+                int line,
+                int column,
+                String message,
+                RecognitionException cause) {
+            throw CqlException.syntax("line " + line + ":" + column + " " + message);
+        }
+    };
+
+    private StatementParser() {}
+
+    /** Parses one statement, or throws a {@link CqlException}. */
+    public static StatementContext parseStatement(String text) {
+        return createParser(text).request().statement();
+    }
+
+    /** Parses a type in the form that {@link CqlType} prints. */
+    public static CqlType parseType(String text) {
+        return TypeResolver.resolve(createParser(text).typeRequest().type());
+    }
+
+    private static CqlParser createParser(String text) {
+        var parser = new CqlParser(new CommonTokenStream(new ListTokenSource(tokenize(text))));
+        parser.removeErrorListeners();
+        parser.addErrorListener(THROWING_LISTENER);
+        parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
+        return parser;
+    }
+
+    private static List<Token> tokenize(String text) {
+        var lexer = new CqlLexer(CharStreams.fromString(text));
+        lexer.removeErrorListeners();
+        lexer.addErrorListener(THROWING_LISTENER);
+        var tokens = new ArrayList<Token>();
+        int bracketDepth = 0;
+        int typeDepth = 0;
+        Token token;
+        do {
+            token = lexer.nextToken();
+            switch (token.getType()) {
+                case CqlLexer.OPEN_PARENTHESIS, CqlLexer.OPEN_BRACKET, CqlLexer.OPEN_BRACE -> bracketDepth++;
+                case CqlLexer.CLOSE_PARENTHESIS, CqlLexer.CLOSE_BRACKET, CqlLexer.CLOSE_BRACE -> bracketDepth--;
+                case CqlLexer.LESS_THAN -> typeDepth++;
+                case CqlLexer.GREATER_THAN -> typeDepth = Math.max(0, typeDepth - 1);
+                // No type contains these keywords, so any unmatched '<' before them was a comparison.
+                case CqlLexer.AND, CqlLexer.WHERE -> typeDepth = 0;
+                default -> {}
+            }
+            int depth = Math.max(bracketDepth, typeDepth);
+            if (depth > MAX_NESTING_DEPTH) {
+                throw CqlException.limitExceeded("Nesting depth", depth, MAX_NESTING_DEPTH);
+            }
+            tokens.add(token);
+            if (tokens.size() > MAX_TOKEN_COUNT) {
+                throw CqlException.limitExceeded("Token count", tokens.size(), MAX_TOKEN_COUNT);
+            }
+        } while (token.getType() != Token.EOF);
+        return tokens;
+    }
+}

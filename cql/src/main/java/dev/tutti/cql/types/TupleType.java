@@ -1,0 +1,85 @@
+package dev.tutti.cql.types;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A tuple, which is always frozen. Components may be null, and a value may omit trailing ones. */
+public record TupleType(List<CqlType> componentTypes) implements CqlType {
+    private static final int OPTION_ID = 0x31;
+
+    /** Splits a value into the components that it holds, without checking them. */
+    public List<byte @Nullable []> split(byte[] value) {
+        var input = new ByteReader(value);
+        var components = new ArrayList<byte @Nullable []>();
+        try {
+            while (input.hasRemaining() && components.size() < componentTypes.size()) {
+                components.add(Wire.readBytes(input));
+            }
+        } catch (MalformedDataException exception) {
+            throw CqlException.invalid("Invalid " + this + " value: " + exception.getMessage());
+        }
+        if (input.hasRemaining()) {
+            throw CqlException.invalid("Invalid " + this + " value: more than " + components.size() + " components");
+        }
+        return components;
+    }
+
+    @Override
+    public byte[] validate(byte[] value) {
+        var output = new ByteWriter(value.length);
+        List<byte @Nullable []> components = split(value);
+        for (int index = 0; index < components.size(); index++) {
+            byte[] component = components.get(index);
+            Wire.writeBytes(output, component == null ? null : componentTypes.get(index).validate(component));
+        }
+        return output.toByteArray();
+    }
+
+    @Override
+    public void encodeOrdered(byte[] value, ByteWriter output) {
+        List<byte @Nullable []> components = split(value);
+        for (int index = 0; index < componentTypes.size(); index++) {
+            byte[] component = index < components.size() ? components.get(index) : null;
+            output.writeBoolean(component != null);
+            if (component != null) {
+                componentTypes.get(index).encodeOrdered(component, output);
+            }
+        }
+    }
+
+    @Override
+    public void decodeOrdered(ByteReader input, ByteWriter output) {
+        for (CqlType type : componentTypes) {
+            if (input.readBoolean()) {
+                int fieldOffset = Wire.beginBytes(output);
+                type.decodeOrdered(input, output);
+                Wire.endBytes(output, fieldOffset);
+            } else {
+                output.writeInt(Wire.NULL_LENGTH);
+            }
+        }
+    }
+
+    @Override
+    public void writeOption(ByteWriter output) {
+        output.writeShort(OPTION_ID).writeShort(componentTypes.size());
+        componentTypes.forEach(type -> type.writeOption(output));
+    }
+
+    @Override
+    public boolean contains(NativeType leafType) {
+        return componentTypes.stream().anyMatch(type -> type.contains(leafType));
+    }
+
+    @Override
+    public String toString() {
+        return componentTypes.stream().map(CqlType::toString).collect(Collectors.joining(", ", "frozen<tuple<", ">>"));
+    }
+}
