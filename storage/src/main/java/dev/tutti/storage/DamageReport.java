@@ -1,0 +1,18 @@
+package dev.tutti.storage;
+
+import java.util.BitSet;
+
+/**
+ * Data that was durable is lost. The report survives restarts until {@link StorageEngine#acknowledgeDamage}.
+ *
+ * @param sequence distinguishes this report from a later one, which includes it
+ * @param rangeBits the affected ranges, of any table, as {@link BitSet#toByteArray}
+ * @param isStateLost whether values of {@link StorageEngine#putState} may be missing or outdated; all ranges are then
+ *     affected
+ * @param description the latest cause, for operators
+ */
+public record DamageReport(long sequence, byte[] rangeBits, boolean isStateLost, String description) {
+    public BitSet getRanges() {
+        return BitSet.valueOf(rangeBits);
+    }
+}

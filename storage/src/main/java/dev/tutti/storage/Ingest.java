@@ -1,0 +1,22 @@
+package dev.tutti.storage;
+
+import dev.tutti.core.data.PartitionKey;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+
+/** A sorted file that is written past the log and the memtable. End it with {@link #commit} or {@link #abort}. */
+public interface Ingest {
+    /**
+     * Appends a row list. Keys ascend; a wide partition takes several calls with the same key and ascending rows.
+     * Blocks, so call it off the loop, from one thread at a time. After any exception, call {@link #abort}.
+     *
+     * @throws dev.tutti.core.bytes.MalformedDataException if rows are malformed, out of order or outside the ranges
+     */
+    void append(PartitionKey key, byte[] rows, int offset, int length) throws IOException;
+
+    /** Makes everything appended durable, then visible at once. If it fails, the file is dropped. Call on the loop. */
+    CompletableFuture<Void> commit();
+
+    /** Drops the file, unless commit was called. Call on the loop, but not during an append. */
+    void abort();
+}

@@ -1,0 +1,29 @@
+package dev.tutti.storage;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+
+/**
+ * Iterates over merged partitions in key order, in constant memory. Each partition is seen as of one moment. Tombstones
+ * and expired cells are returned; the atoms that they shadow are not. The next methods block, so call them off the
+ * loop, from one thread at a time. An open scanner retains memtables and disk space.
+ */
+public interface PartitionScanner extends AutoCloseable {
+    /** Moves to the next partition that has a selected atom, skipping the rest of the current one. */
+    boolean nextPartition() throws StorageException;
+
+    PartitionKey getPartitionKey();
+
+    /** Moves to the partition's next row; the first call moves to its first row. */
+    boolean nextRow() throws StorageException;
+
+    /** Returns the current row, valid until the scanner moves. The caller must not move the cursor. */
+    RowCursor getRow();
+
+    /** Returns the bytes of data blocks read so far. */
+    long getReadBytes();
+
+    /** Idempotent and callable from any thread, but not during another call. Does not block. */
+    @Override
+    void close();
+}

@@ -1,0 +1,107 @@
+package dev.tutti.storage;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's durable, sorted store. Confined to the shard's event loop, on which all callbacks and futures complete.
+ * No method blocks. Arrays passed in or returned must not be modified afterwards; bit sets are copied.
+ */
+public interface StorageEngine {
+    /**
+     * Logs the mutation and makes it visible, atomically, once it is durable. Callbacks run in the order of the calls,
+     * never inline. If the write is refused, nothing was logged and callback never runs.
+     */
+    WriteAdmission write(Mutation mutation, WriteCallback callback);
+
+    /** Completes once all earlier writes and state changes are durable and visible; at once if none is pending. */
+    CompletableFuture<Void> awaitDurable();
+
+    /** Returns the log position below which everything is durable. Only damage or an old disk lowers it. */
+    long getDurablePosition();
+
+    /** Returns the durable position that recovery found, before any write of this start. */
+    long getRecoveredPosition();
+
+    /**
+     * Stores a small value, or removes it if value is null. The change is ordered with writes: if it survives a crash,
+     * so do all earlier writes. It is never refused, but waits while the log has no space.
+     */
+    CompletableFuture<Void> putState(String key, byte @Nullable [] value);
+
+    /** Returns the last durable value of key. */
+    byte @Nullable [] getState(String key);
+
+    /** Returns a copy of the durable values whose keys start with prefix. */
+    SortedMap<String, byte[]> listState(String prefix);
+
+    /** Reads the partition as it is now. The callback runs inline unless the read needs the disk. */
+    void read(ReadCommand command, ReadCallback callback);
+
+    /**
+     * Returns, in order, the first limit keys above afterKey with a token from firstToken to lastToken inclusive. A
+     * listed partition may have no live row. Fails with {@link StorageException}.
+     */
+    CompletableFuture<List<PartitionKey>> listPartitions(
+            int tableId, long firstToken, long lastToken, @Nullable PartitionKey afterKey, int limit);
+
+    /** Opens a scanner, without I/O, that sees at least everything visible now. The caller must close it. */
+    PartitionScanner openScanner(ScanRequest request);
+
+    /** Starts a staged file for ranges. No compaction that starts before it ends purges anything in them. */
+    Ingest beginIngest(BitSet ranges);
+
+    /**
+     * Hides, in the tables and ranges, the atoms with a stamp at or below maxStamp that were written or ingested before
+     * this call; later ones are unaffected. Takes effect when the future completes, durably. It costs one flush, so
+     * pass many ranges in one call.
+     *
+     * @param tableIds null for all tables
+     */
+    CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxStamp);
+
+    /** Completes once all earlier writes are in sorted files. */
+    CompletableFuture<Void> flush();
+
+    /** Flushes, then merges all files and purges what the retention policy allows. */
+    CompletableFuture<Void> compact();
+
+    /** Sets what compaction calls, on the loop, for the current policy. Until then nothing is purged. */
+    void setRetentionPolicySource(Supplier<RetentionPolicy> source);
+
+    /**
+     * Returns the unacknowledged damage, found by recovery or since. Reads and scans of its ranges fail; writes go on.
+     */
+    @Nullable
+    DamageReport getDamage();
+
+    /** Sets what is called with {@link #getDamage} whenever damage is found after recovery. */
+    void setDamageListener(Consumer<DamageReport> listener);
+
+    /**
+     * Declares that the caller has durably recorded that the report's ranges need a rebuild. They are then served
+     * without the damaged part, so deleted rows may be visible. Has no effect if a later report exists.
+     */
+    CompletableFuture<Void> acknowledgeDamage(DamageReport report);
+
+    /**
+     * Sets what is called if writing the log or the manifest fails for another reason than a full disk. The engine
+     * then accepts no more writes, and the node must stop. By default the failure is thrown on the loop.
+     */
+    void setFailureListener(Consumer<IOException> listener);
+
+    StorageStatistics getStatistics();
+
+    /** Refuses new work, completes accepted writes, abandons background work and closes all files. */
+    CompletableFuture<Void> close();
+}

@@ -1,0 +1,77 @@
+package dev.tutti.storage;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The limits of one shard's engine. Heap use is about 3 * memtableBytes + partitionCacheBytes + indexCacheBytes.
+ *
+ * @param rangeCount the ring's range count, a power of two
+ * @param memtableBytes a memtable is flushed at this size
+ * @param partitionCacheBytes the size of the cache of merged partitions
+ * @param indexCacheBytes the size of the cache of block indexes and filters
+ * @param blockBytes the uncompressed size at which a data block ends
+ * @param logSegmentBytes a multiple of 4096; a data directory keeps the value it was created with
+ * @param maxLogBytes a memtable is flushed once its log is this long, which bounds recovery time
+ * @param maxBacklogBytes writes are refused while this many bytes wait for the log
+ * @param minSyncIntervalNanos the least time between the starts of log syncs while writes are concurrent
+ * @param reservedDiskBytes writes are refused while less space is usable, so that flushes still succeed
+ * @param maintenanceIntervalNanos the period of the checks for disk space, idle memtables and purgeable data
+ */
+public record StorageSettings(
+        int rangeCount,
+        long memtableBytes,
+        long partitionCacheBytes,
+        long indexCacheBytes,
+        int blockBytes,
+        int logSegmentBytes,
+        long maxLogBytes,
+        int maxBacklogBytes,
+        long minSyncIntervalNanos,
+        long reservedDiskBytes,
+        long maintenanceIntervalNanos) {
+    private static final int KIB = 1 << 10;
+    private static final int MIB = 1 << 20;
+
+    public StorageSettings {
+        if (Integer.bitCount(rangeCount) != 1) {
+            throw new IllegalArgumentException("rangeCount must be a power of two: " + rangeCount);
+        }
+        if (logSegmentBytes <= 0 || logSegmentBytes % (4 * KIB) != 0) {
+            throw new IllegalArgumentException("logSegmentBytes must be a multiple of 4096: " + logSegmentBytes);
+        }
+    }
+
+    /** Returns the production settings for an engine that may keep heapBytes of live objects. */
+    public static StorageSettings createDefault(int rangeCount, long heapBytes) {
+        long memtableBytes = Math.clamp(heapBytes / 10, MIB, 64 * MIB);
+        long indexCacheBytes = heapBytes / 10;
+        return new StorageSettings(
+                rangeCount,
+                memtableBytes,
+                Math.max(0, heapBytes - 3 * memtableBytes - indexCacheBytes),
+                indexCacheBytes,
+                4 * KIB,
+                8 * MIB,
+                128 * MIB,
+                (int) Math.min(memtableBytes / 2, 8 * MIB),
+                TimeUnit.MICROSECONDS.toNanos(800),
+                256 * MIB,
+                TimeUnit.SECONDS.toNanos(1));
+    }
+
+    /** Returns settings under which a few dozen writes cause flushes, compactions and evictions, for simulation. */
+    public static StorageSettings createTiny(int rangeCount) {
+        return new StorageSettings(
+                rangeCount,
+                4 * KIB,
+                4 * KIB,
+                2 * KIB,
+                128,
+                32 * KIB,
+                128 * KIB,
+                64 * KIB,
+                TimeUnit.MICROSECONDS.toNanos(800),
+                0,
+                TimeUnit.MILLISECONDS.toNanos(500));
+    }
+}

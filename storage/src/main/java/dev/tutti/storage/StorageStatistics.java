@@ -1,0 +1,37 @@
+package dev.tutti.storage;
+
+/**
+ * One engine's gauges, and its counters since it was opened. Write amplification is (flushedBytes + compactedBytes) /
+ * writtenBytes; read amplification is readBlockCount / readCount.
+ *
+ * @param fileBytes the size of the sorted files
+ * @param indexBytes the heap held by indexes and filters
+ * @param compactionDebtBytes the size of the files that are being merged or are due to be
+ * @param tombstoneCount rows in files that hold a tombstone or an expiring cell
+ * @param writtenBytes the logged size of accepted writes
+ * @param diskReadCount reads that left the loop to wait for the disk
+ * @param readBlockCount data blocks read by reads
+ * @param scannedBlockCount data blocks read by closed scanners
+ */
+public record StorageStatistics(
+        int fileCount,
+        long fileBytes,
+        long logBytes,
+        long memtableBytes,
+        long partitionCacheBytes,
+        long indexBytes,
+        long compactionDebtBytes,
+        long tombstoneCount,
+        boolean isDiskFull,
+        long writeCount,
+        long refusedWriteCount,
+        long syncCount,
+        long writtenBytes,
+        long flushedBytes,
+        long compactedBytes,
+        long ingestedBytes,
+        long readCount,
+        long cacheHitCount,
+        long diskReadCount,
+        long readBlockCount,
+        long scannedBlockCount) {}

@@ -1,0 +1,12 @@
+package dev.tutti.storage;
+
+/** Whether {@link StorageEngine#write} took a mutation. Only an accepted one can ever appear. */
+public enum WriteAdmission {
+    ACCEPTED,
+    /** The log, flushes or compaction are too far behind. */
+    OVERLOADED,
+    /** Writes resume when space returns. */
+    DISK_FULL,
+    /** The engine has failed or is closed. */
+    STOPPED
+}
