@@ -1,0 +1,87 @@
+package dev.tutti.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.server.config.ConfigurationException;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A data directory, locked against every other node until it is closed or the process ends. */
+final class DataDirectory implements Closeable {
+    private static final int FORMAT_VERSION = 1;
+    private static final Pattern LAYOUT = Pattern.compile("format_version=1\nshards=([1-9]\\d{0,2})\n");
+
+    /** Closing any descriptor of a file releases a process's POSIX lock, so the process must not open it twice. */
+    private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
+
+    private final FileSystem fileSystem;
+    private final Path path;
+    private final FileChannel lockFile;
+
+    private DataDirectory(FileSystem fileSystem, Path path, FileChannel lockFile) {
+        this.fileSystem = fileSystem;
+        this.path = path;
+        this.lockFile = lockFile;
+    }
+
+    /** Creates the directory if it is absent, and locks it. */
+    static DataDirectory lock(FileSystem fileSystem, Path directory) throws IOException {
+        fileSystem.createDirectories(directory.toAbsolutePath());
+        Path path = directory.toRealPath();
+        if (LOCKED_DIRECTORIES.add(path)) {
+            FileChannel lockFile =
+                    FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            var dataDirectory = new DataDirectory(fileSystem, path, lockFile);
+            if (lockFile.tryLock() != null) {
+                return dataDirectory;
+            }
+            dataDirectory.close();
+        }
+        throw new ConfigurationException("data_directory=" + path + " is in use by another node");
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    /**
+     * Returns the directory's shard count, which the first call records.
+     *
+     * @param configuredCount 0 for the recorded count, or half the processors in a new directory
+     */
+    int resolveShardCount(int configuredCount) throws IOException {
+        Path file = path.resolve("layout");
+        if (!fileSystem.exists(file)) {
+            int shardCount = configuredCount > 0
+                    ? configuredCount
+                    : Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+            String layout = "format_version=" + FORMAT_VERSION + "\nshards=" + shardCount + "\n";
+            fileSystem.replaceAtomically(file, layout.getBytes(UTF_8));
+        }
+        Matcher layout = LAYOUT.matcher(new String(fileSystem.readAllBytes(file), UTF_8));
+        if (!layout.matches()) {
+            throw new ConfigurationException(file + " is damaged or was written by another release; this one reads only"
+                    + " format_version=" + FORMAT_VERSION);
+        }
+        int recordedCount = Integer.parseInt(layout.group(1));
+        if (configuredCount > 0 && configuredCount != recordedCount) {
+            throw new ConfigurationException("shards=" + configuredCount + " differs from the " + recordedCount
+                    + " shards of " + path + "; to change the count, replace the node with an empty data directory");
+        }
+        return recordedCount;
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+        LOCKED_DIRECTORIES.remove(path);
+    }
+}

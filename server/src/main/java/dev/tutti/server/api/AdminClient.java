@@ -1,0 +1,120 @@
+package dev.tutti.server.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.server.security.PemFiles;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import org.jspecify.annotations.Nullable;
+
+/** A blocking client of one node's admin API. Thread-safe. Calls fail with {@link AdminException}. */
+public final class AdminClient implements AutoCloseable {
+    public static final String READINESS_PATH = "/health/ready";
+
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Commands have no timeout, because their duration depends on the size of the data. */
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
+
+    /**
+     * @param caFile the cluster's CA certificate in PEM form; null for plain HTTP
+     * @param password null if the node has no credentials
+     */
+    public record Options(
+            String host,
+            int port,
+            @Nullable Path caFile,
+            String userName,
+            @Nullable String password) {
+        public static Options withoutCredentials(String host, int port) {
+            return new Options(host, port, null, "", null);
+        }
+
+        @Override
+        public String toString() {
+            return NetUtil.toSocketAddressString(host, port);
+        }
+    }
+
+    private final Options options;
+    private final HttpClient httpClient;
+
+    public AdminClient(Options options) {
+        this.options = options;
+        HttpClient.Builder builder = HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(CONNECT_TIMEOUT);
+        Path caFile = options.caFile();
+        if (caFile != null) {
+            builder.sslContext(PemFiles.createClientContext(caFile));
+        }
+        httpClient = builder.build();
+    }
+
+    /** Returns whether the node accepts CQL clients; false if it cannot be reached. */
+    public boolean isReady() {
+        try {
+            return send(createRequest(READINESS_PATH).timeout(QUERY_TIMEOUT)).statusCode() == HttpURLConnection.HTTP_OK;
+        } catch (AdminException _) {
+            return false;
+        }
+    }
+
+    public <R> R call(AdminEndpoint<AdminEndpoint.Empty, R> endpoint) {
+        return call(endpoint, new AdminEndpoint.Empty());
+    }
+
+    public <Q extends Record, R> R call(AdminEndpoint<Q, R> endpoint, Q body) {
+        HttpRequest.Builder request = createRequest(endpoint.path());
+        String password = options.password();
+        if (password != null) {
+            byte[] credentials = (options.userName() + ":" + password).getBytes(UTF_8);
+            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
+        }
+        if (endpoint.isCommand()) {
+            request.header("Content-Type", "application/json")
+                    .POST(HttpRequest.BodyPublishers.ofByteArray(AdminJson.encode(body)));
+        } else {
+            request.timeout(QUERY_TIMEOUT);
+        }
+        HttpResponse<byte[]> response = send(request);
+        if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+            throw new AdminException(options.host() + ": "
+                    + AdminJson.decode(response.body(), AdminEndpoint.Failure.class)
+                            .error());
+        }
+        return AdminJson.decode(response.body(), endpoint.responseType());
+    }
+
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(URI.create((options.caFile() == null ? "http://" : "https://") + options + path));
+    }
+
+    private HttpResponse<byte[]> send(HttpRequest.Builder request) {
+        try {
+            return httpClient.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        } catch (IOException e) {
+            throw new AdminException(
+                    "no answer from the admin port at " + options + " (" + e
+                            + "); check that the node runs, and whether it uses TLS",
+                    e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new AdminException("interrupted while waiting for " + options, e);
+        }
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdownNow();
+    }
+}

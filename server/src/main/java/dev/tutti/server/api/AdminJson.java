@@ -1,0 +1,48 @@
+package dev.tutti.server.api;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+
+/** The JSON form of the admin API's records: one property per component. */
+public final class AdminJson {
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+            .disable(MapperFeature.AUTO_DETECT_GETTERS)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .build();
+
+    private AdminJson() {}
+
+    public static byte[] encode(Object value) {
+        try {
+            return MAPPER.writeValueAsBytes(value);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException(value.getClass() + " has no JSON form", e);
+        }
+    }
+
+    /** Returns indented JSON, for {@code --json} output. */
+    public static String format(Object value) {
+        return MAPPER.valueToTree(value).toPrettyString();
+    }
+
+    /** @throws AdminException if json does not hold a value of type */
+    public static <T> T decode(byte[] json, Class<T> type) {
+        try {
+            T value = MAPPER.readValue(json, type);
+            if (value == null) {
+                throw new AdminException("expected a JSON object, not null");
+            }
+            return value;
+        } catch (IOException e) {
+            String reason = e instanceof JsonProcessingException cause ? cause.getOriginalMessage() : e.getMessage();
+            throw new AdminException("invalid JSON for " + type.getSimpleName() + ": " + reason, e);
+        }
+    }
+}

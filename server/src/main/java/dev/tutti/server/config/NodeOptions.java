@@ -1,0 +1,62 @@
+package dev.tutti.server.config;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The top-level keys, which have command-line options of the same names. Host names are resolved on construction.
+ *
+ * @param listenAddress the address of all three ports, and the node's name in the cluster
+ * @param seeds the nodes to contact first; none means listenAddress
+ * @param replace whether to take over the identity last seen at listenAddress, with an empty disk
+ * @param insecure whether the node may listen beyond loopback without credentials
+ * @param shards the number of event loops that own data; 0 means half the processors. Fixed at the first start
+ * @param warmUpTimeoutNanos the longest time that a restarted node spends on compiling its code; 0 skips that
+ */
+public record NodeOptions(
+        String listenAddress,
+        List<String> seeds,
+        String rack,
+        Path dataDirectory,
+        boolean replace,
+        boolean insecure,
+        int shards,
+        long warmUpTimeoutNanos) {
+    public static final NodeOptions DEFAULTS =
+            new NodeOptions("127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, false, 0, 8_000_000_000L);
+
+    private static final int MAX_SHARDS = 256;
+
+    public NodeOptions {
+        listenAddress = resolveAddress("listen_address", listenAddress);
+        seeds = seeds.stream()
+                .map(seed -> resolveAddress("seeds", seed))
+                .distinct()
+                .toList();
+        Checks.requireRange("shards", shards, 0, MAX_SHARDS);
+    }
+
+    public List<String> getEffectiveSeeds() {
+        return seeds.isEmpty() ? List.of(listenAddress) : seeds;
+    }
+
+    public boolean isLoopback() {
+        return InetAddress.ofLiteral(listenAddress).isLoopbackAddress();
+    }
+
+    /** Returns the canonical IP literal of host; key names the value in the exception. */
+    public static String resolveAddress(String key, String host) {
+        try {
+            InetAddress address = InetAddress.getByName(host);
+            if (address.isAnyLocalAddress()) {
+                throw new IllegalArgumentException(key + "=" + host + " must be one address that peers can reach");
+            }
+            return NetUtil.toAddressString(address);
+        } catch (UnknownHostException e) {
+            throw new IllegalArgumentException(key + "=" + host + " is neither an IP address nor a known host", e);
+        }
+    }
+}

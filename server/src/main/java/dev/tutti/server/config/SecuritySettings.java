@@ -1,0 +1,20 @@
+package dev.tutti.server.config;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Authentication and encryption.
+ *
+ * @param credentialsDirectory this node's directory from {@code tutti init}; null turns off logins and TLS
+ * @param clientTls whether the CQL and admin ports use TLS, given credentials
+ * @param internodeTls whether nodes authenticate each other with mutual TLS, given credentials
+ */
+public record SecuritySettings(@Nullable Path credentialsDirectory, boolean clientTls, boolean internodeTls) {
+    public static final SecuritySettings DEFAULTS = new SecuritySettings(null, true, true);
+
+    /** Returns whether every port authenticates its peers and encrypts its traffic. */
+    public boolean protectsAllPorts() {
+        return credentialsDirectory != null && clientTls && internodeTls;
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tutti.server.runtime;
+
+import dev.tutti.core.runtime.DiskFullException;
+import dev.tutti.core.runtime.FileHandle;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.locks.StampedLock;
+
+/** A file on a real disk. */
+final class DiskFileHandle implements FileHandle {
+    static final int NO_DESCRIPTOR = -1;
+
+    /** The JDK copies each transfer through a native buffer of its size, which it then keeps for the thread. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    private final Path path;
+    private final FileChannel channel;
+
+    /** Keeps a concurrent close from letting {@link #tryRead} use a descriptor number that another file has reused. */
+    private final StampedLock descriptorLock = new StampedLock();
+
+    private int pointReadDescriptor;
+
+    /** @param pointReadDescriptor for {@link #tryRead}; negative if there is none */
+    DiskFileHandle(Path path, FileChannel channel, int pointReadDescriptor) {
+        this.path = path;
+        this.channel = channel;
+        this.pointReadDescriptor = pointReadDescriptor;
+    }
+
+    @Override
+    public void read(long position, byte[] target, int offset, int length) throws IOException {
+        for (int readBytes = 0; readBytes < length; ) {
+            int byteCount = channel.read(wrap(target, offset + readBytes, length - readBytes), position + readBytes);
+            if (byteCount < 0) {
+                throw new EOFException(path + " ends before position=" + position + " plus length=" + length);
+            }
+            readBytes += byteCount;
+        }
+    }
+
+    @Override
+    public boolean tryRead(long position, byte[] target, int offset, int length) {
+        long stamp = descriptorLock.tryReadLock();
+        if (stamp == 0) {
+            return false;
+        }
+        try {
+            return pointReadDescriptor >= 0
+                    && length <= Linux.MAX_CACHED_READ_BYTES
+                    && Linux.readCached(pointReadDescriptor, position, target, offset, length);
+        } finally {
+            descriptorLock.unlockRead(stamp);
+        }
+    }
+
+    @Override
+    public void write(long position, byte[] source, int offset, int length) throws IOException {
+        try {
+            for (int writtenBytes = 0; writtenBytes < length; ) {
+                writtenBytes += channel.write(
+                        wrap(source, offset + writtenBytes, length - writtenBytes), position + writtenBytes);
+            }
+        } catch (IOException e) {
+            throw classifyFailure(path, e);
+        }
+    }
+
+    @Override
+    public void sync() throws IOException {
+        try {
+            channel.force(false);
+        } catch (IOException e) {
+            throw classifyFailure(path, e);
+        }
+    }
+
+    @Override
+    public long getSize() throws IOException {
+        return channel.size();
+    }
+
+    @Override
+    public void close() throws IOException {
+        long stamp = descriptorLock.writeLock();
+        try {
+            if (pointReadDescriptor >= 0) {
+                Linux.closeDescriptor(pointReadDescriptor);
+                pointReadDescriptor = NO_DESCRIPTOR;
+            }
+        } finally {
+            descriptorLock.unlockWrite(stamp);
+        }
+        channel.close();
+    }
+
+    private static ByteBuffer wrap(byte[] array, int offset, int length) {
+        return ByteBuffer.wrap(array, offset, Math.min(length, MAX_TRANSFER_BYTES));
+    }
+
+    /** The JDK reports errno only as text, which the locale may translate, so the free space is a second criterion. */
+    static IOException classifyFailure(Path path, IOException failure) {
+        String message = String.valueOf(failure.getMessage());
+        var directory = path.toAbsolutePath().resolveSibling("").toFile();
+        boolean isDiskFull = message.contains("No space left")
+                || message.contains("quota exceeded")
+                || (directory.getTotalSpace() > 0 && directory.getUsableSpace() == 0);
+        return isDiskFull ? new DiskFullException(path + ": " + message) : failure;
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tutti.server.runtime;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import dev.tutti.core.runtime.FileHandle;
+import dev.tutti.core.runtime.FileSystem;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The machine's file system. */
+public final class DiskFileSystem implements FileSystem {
+    @Override
+    public FileHandle open(Path file, Mode mode) throws IOException {
+        FileChannel channel = switch (mode) {
+            case READ -> FileChannel.open(file, READ);
+            case WRITE -> openOrCreate(file);
+            case SYNCHRONOUS -> openSynchronous(file);
+        };
+        int pointReadDescriptor = Linux.IS_AVAILABLE && mode != Mode.SYNCHRONOUS
+                ? Linux.openForPointReads(file)
+                : DiskFileHandle.NO_DESCRIPTOR;
+        return new DiskFileHandle(file, channel, pointReadDescriptor);
+    }
+
+    private static FileChannel openOrCreate(Path file) throws IOException {
+        try {
+            return FileChannel.open(file, READ, WRITE, CREATE);
+        } catch (IOException e) {
+            throw DiskFileHandle.classifyFailure(file, e);
+        }
+    }
+
+    /** O_DIRECT only saves CPU time. O_DSYNC gives the durability, also where direct I/O is unsupported. */
+    private static FileChannel openSynchronous(Path file) throws IOException {
+        try {
+            if (SYNCHRONOUS_ALIGNMENT % Files.getFileStore(file).getBlockSize() == 0) {
+                return FileChannel.open(file, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+            }
+        } catch (UnsupportedOperationException | IOException _) {
+            // A failure that has nothing to do with O_DIRECT recurs below.
+        }
+        return FileChannel.open(file, WRITE, DSYNC);
+    }
+
+    @Override
+    public void createDirectories(Path directory) throws IOException {
+        Path parent = directory.toAbsolutePath().getParent();
+        if (parent == null || Files.isDirectory(directory)) {
+            return;
+        }
+        createDirectories(parent);
+        try {
+            Files.createDirectories(directory);
+        } catch (IOException e) {
+            throw DiskFileHandle.classifyFailure(directory, e);
+        }
+        syncDirectory(parent);
+    }
+
+    @Override
+    public List<String> list(Path directory) throws IOException {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public boolean exists(Path file) throws IOException {
+        boolean exists = Files.exists(file);
+        if (!exists && !Files.notExists(file) && !Files.exists(file)) {
+            throw new IOException("cannot determine whether " + file + " exists");
+        }
+        return exists;
+    }
+
+    @Override
+    public void rename(Path source, Path target) throws IOException {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            throw DiskFileHandle.classifyFailure(target, e);
+        }
+    }
+
+    @Override
+    public void delete(Path file) throws IOException {
+        Files.deleteIfExists(file);
+    }
+
+    @Override
+    public void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public long getUsableBytes(Path directory) {
+        return directory.toFile().getUsableSpace();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tutti.server.security;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import javax.security.auth.x500.X500Principal;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
+
+/** A cluster's own CA, which issues ECDSA P-256 certificates to its nodes. */
+record CertificateAuthority(Identity identity) {
+    private static final Duration CA_VALIDITY = Duration.ofDays(10 * 365);
+    private static final Duration NODE_VALIDITY = Duration.ofDays(2 * 365);
+
+    /** Certificates are valid from this long before their creation, for nodes whose clocks are behind. */
+    private static final Duration CLOCK_MARGIN = Duration.ofDays(1);
+
+    private static final int SERIAL_BITS = 127;
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** A certificate and its private key. */
+    record Identity(X509Certificate certificate, PrivateKey key) {
+        String formatCertificate() throws IOException, GeneralSecurityException {
+            return formatPem("CERTIFICATE", certificate.getEncoded());
+        }
+
+        String formatKey() throws IOException {
+            return formatPem("PRIVATE KEY", key.getEncoded());
+        }
+
+        private static String formatPem(String type, byte[] content) throws IOException {
+            var text = new StringWriter();
+            try (var writer = new PemWriter(text)) {
+                writer.writeObject(new PemObject(type, content));
+            }
+            return text.toString();
+        }
+    }
+
+    static CertificateAuthority generate() throws IOException, GeneralSecurityException {
+        KeyPair keys = generateKeys();
+        var name = new X500Principal("CN=Tutti cluster CA " + Integer.toHexString(RANDOM.nextInt()));
+        X509v3CertificateBuilder builder = createBuilder(name, name, keys, CA_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        return new CertificateAuthority(new Identity(sign(builder, keys.getPrivate()), keys.getPrivate()));
+    }
+
+    static CertificateAuthority load(Path certificateFile, Path keyFile) throws IOException, GeneralSecurityException {
+        try (Reader reader = Files.newBufferedReader(keyFile)) {
+            if (!(new PEMParser(reader).readObject() instanceof PrivateKeyInfo key)) {
+                throw new GeneralSecurityException(keyFile + " holds no PKCS #8 private key");
+            }
+            return new CertificateAuthority(new Identity(
+                    PemFiles.readCertificates(certificateFile).getFirst(),
+                    new JcaPEMKeyConverter().getPrivateKey(key)));
+        }
+    }
+
+    /** Issues a certificate that identifies the IP address as both TLS server and TLS client. */
+    Identity issueCertificate(String address) throws IOException, GeneralSecurityException {
+        KeyPair keys = generateKeys();
+        X500Principal issuer = identity.certificate().getSubjectX500Principal();
+        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+        X509v3CertificateBuilder builder = createBuilder(
+                        issuer, new X500Principal("CN=" + address), keys, NODE_VALIDITY)
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(
+                                        identity.certificate().getPublicKey()))
+                .addExtension(
+                        Extension.subjectAlternativeName,
+                        false,
+                        new GeneralNames(new GeneralName(GeneralName.iPAddress, address)));
+        return new Identity(sign(builder, identity.key()), keys.getPrivate());
+    }
+
+    private static KeyPair generateKeys() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static X509v3CertificateBuilder createBuilder(
+            X500Principal issuer, X500Principal subject, KeyPair keys, Duration validity)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        return new JcaX509v3CertificateBuilder(
+                        issuer,
+                        new BigInteger(SERIAL_BITS, RANDOM).add(BigInteger.ONE),
+                        Date.from(now.minus(CLOCK_MARGIN)),
+                        Date.from(now.plus(validity)),
+                        subject,
+                        keys.getPublic())
+                .addExtension(
+                        Extension.subjectKeyIdentifier,
+                        false,
+                        new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
+    }
+
+    private static X509Certificate sign(X509v3CertificateBuilder builder, PrivateKey key)
+            throws GeneralSecurityException {
+        try {
+            return new JcaX509CertificateConverter()
+                    .getCertificate(builder.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException("cannot sign with the CA's key", e);
+        }
+    }
+}

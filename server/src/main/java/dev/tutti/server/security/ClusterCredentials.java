@@ -1,0 +1,100 @@
+package dev.tutti.server.security;
+
+import dev.tutti.server.config.NodeOptions;
+import dev.tutti.server.security.NodeCredentials.Account;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * The directory that {@code tutti init} creates: the cluster's CA and passwords, which stay with the operator, and one
+ * subdirectory to copy to each node. Only their owner can read the files.
+ */
+public record ClusterCredentials(Path directory) {
+    private static final int MAX_SEED_COUNT = 3;
+
+    /** Returns the certificate that clients must trust. */
+    public Path getCaFile() {
+        return directory.resolve("ca.pem");
+    }
+
+    public Path getPasswordFile(Account account) {
+        return directory.resolve(account.getUserName() + "-password");
+    }
+
+    public NodeCredentials getNode(String address) {
+        return new NodeCredentials(directory.resolve("nodes").resolve(address));
+    }
+
+    /**
+     * Issues a new certificate to each host. An existing CA, password or tutti.yaml is kept, so a second call adds
+     * nodes or renews certificates. The first call's first three hosts are the seeds of every generated tutti.yaml.
+     *
+     * @return the nodes' directories, in the order of hosts
+     * @throws IllegalArgumentException if a host is not an address that peers can reach
+     */
+    public List<NodeCredentials> generate(List<String> hosts) throws IOException, GeneralSecurityException {
+        List<String> addresses = hosts.stream()
+                .map(host -> NodeOptions.resolveAddress("host", host))
+                .toList();
+        CertificateAuthority authority = loadOrGenerateAuthority();
+        String seeds = readOrCreate(
+                directory.resolve("seeds"),
+                addresses.stream()
+                        .limit(MAX_SEED_COUNT)
+                        .map(address -> '"' + address + '"')
+                        .collect(Collectors.joining(", ")));
+        for (String address : addresses) {
+            NodeCredentials node = getNode(address);
+            CertificateAuthority.Identity identity = authority.issueCertificate(address);
+            writePrivateFile(node.getCaFile(), Files.readString(getCaFile()));
+            writePrivateFile(node.getIdentityFile(), identity.formatCertificate() + identity.formatKey());
+            for (Account account : Account.values()) {
+                String password = readOrCreate(getPasswordFile(account), PasswordHash.generatePassword());
+                writePrivateFile(
+                        node.getPasswordHashFile(account),
+                        PasswordHash.createHash(password, PasswordHash.GENERATED_PASSWORD_ITERATIONS));
+            }
+            var _ = readOrCreate(node.getConfigurationFile(), """
+                    listen_address: "%s"
+                    seeds: [%s]
+                    security:
+                      credentials_directory: .
+                    """.formatted(address, seeds));
+        }
+        return addresses.stream().map(this::getNode).toList();
+    }
+
+    private CertificateAuthority loadOrGenerateAuthority() throws IOException, GeneralSecurityException {
+        Path keyFile = directory.resolve("ca-key.pem");
+        if (Files.exists(getCaFile())) {
+            return CertificateAuthority.load(getCaFile(), keyFile);
+        }
+        CertificateAuthority authority = CertificateAuthority.generate();
+        writePrivateFile(keyFile, authority.identity().formatKey());
+        writePrivateFile(getCaFile(), authority.identity().formatCertificate());
+        return authority;
+    }
+
+    private static String readOrCreate(Path file, String initialContent) throws IOException {
+        if (!Files.exists(file)) {
+            writePrivateFile(file, initialContent);
+        }
+        return Files.readString(file).strip();
+    }
+
+    /** Replaces file atomically, because a running node may reload it at any time. */
+    private static void writePrivateFile(Path file, String content) throws IOException {
+        Path parent = Files.createDirectories(
+                file.toAbsolutePath().resolveSibling(""),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        Path temporaryFile = Files.createTempFile(parent, ".", ".tmp");
+        Files.writeString(temporaryFile, content);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}
