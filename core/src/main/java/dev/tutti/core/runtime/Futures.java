@@ -26,7 +26,7 @@ public final class Futures {
 
     /** Starts an asynchronous operation on the executor that owns its state. */
     public static <T> CompletableFuture<T> callOn(Executor executor, Supplier<CompletableFuture<T>> operation) {
-        return CompletableFuture.supplyAsync(operation, executor).thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, executor);
     }
 
     /** Runs step on the loop until it completes with false or fails, in constant stack and memory. */
