@@ -40,14 +40,22 @@ class ReadResultBuilderTest {
     @Provide
     Arbitrary<List<RangeDeletion>> deletions() {
         Arbitrary<Integer> bound = Arbitraries.integers().between(0, ROW_COUNT);
-        return Combinators.combine(bound, bound, Arbitraries.longs().between(0, 4)).as(RangeDeletion::new).list().ofMaxSize(6);
+        return Combinators.combine(bound, bound, Arbitraries.longs().between(0, 4))
+                .as(RangeDeletion::new)
+                .list()
+                .ofMaxSize(6);
     }
 
     @Property
     void pagesThroughExactlyTheRowsThatNoRangeTombstoneShadows(
-            @ForAll("deletions") List<RangeDeletion> deletions, @ForAll boolean isReversed, @ForAll @IntRange(min = 1, max = 5) int limit) {
-        List<TestAtom> cells = IntStream.range(0, ROW_COUNT).mapToObj(row -> createCell(row, row % 5)).toList();
-        var pieces = new ArrayList<>(deletions.stream().map(RangeDeletion::encode).toList());
+            @ForAll("deletions") List<RangeDeletion> deletions,
+            @ForAll boolean isReversed,
+            @ForAll @IntRange(min = 1, max = 5) int limit) {
+        List<TestAtom> cells = IntStream.range(0, ROW_COUNT)
+                .mapToObj(row -> createCell(row, row % 5))
+                .toList();
+        var pieces =
+                new ArrayList<>(deletions.stream().map(RangeDeletion::encode).toList());
         pieces.add(TestAtom.encodeAll(cells));
         byte[] partition = new RowMerger().mergeRowLists(pieces);
 
@@ -56,7 +64,9 @@ class ReadResultBuilderTest {
         while (true) {
             ReadResult result = builder.build(command, partition);
             List<TestAtom> page = TestAtom.decodeAll(result.rows());
-            assertThat(page).hasSizeLessThanOrEqualTo(limit).isSortedAccordingTo(Comparator.comparingInt(TestAtom::row));
+            assertThat(page)
+                    .hasSizeLessThanOrEqualTo(limit)
+                    .isSortedAccordingTo(Comparator.comparingInt(TestAtom::row));
             actual.addAll(isReversed ? page.reversed() : page);
             if (result.boundary() == null) {
                 break;
@@ -64,7 +74,9 @@ class ReadResultBuilderTest {
             command = command.resumeAt(result.boundary(), limit);
         }
 
-        List<TestAtom> expected = cells.stream().filter(cell -> deletions.stream().noneMatch(deletion -> deletion.shadows(cell))).toList();
+        List<TestAtom> expected = cells.stream()
+                .filter(cell -> deletions.stream().noneMatch(deletion -> deletion.shadows(cell)))
+                .toList();
         assertThat(actual).isEqualTo(isReversed ? expected.reversed() : expected);
     }
 
@@ -77,6 +89,7 @@ class ReadResultBuilderTest {
         byte[] partition = TestAtom.encodeAll(List.of(repairedTombstone, recentTombstone, expiredCell, liveCell));
         ReadCommand command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 10, 100).withVisibility(List.of(), 10);
 
-        assertThat(TestAtom.decodeAll(builder.build(command, partition).rows())).containsExactly(recentTombstone, liveCell);
+        assertThat(TestAtom.decodeAll(builder.build(command, partition).rows()))
+                .containsExactly(recentTombstone, liveCell);
     }
 }

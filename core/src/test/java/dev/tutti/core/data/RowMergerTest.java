@@ -24,9 +24,14 @@ class RowMergerTest {
     }
 
     @Property
-    void isAssociative(@ForAll("atoms") List<TestAtom> first, @ForAll("atoms") List<TestAtom> second, @ForAll("atoms") List<TestAtom> third) {
-        byte[] leftFirst = merger.mergeRowLists(merger.mergeRowLists(encodeAll(first), encodeAll(second)), encodeAll(third));
-        byte[] rightFirst = merger.mergeRowLists(encodeAll(first), merger.mergeRowLists(encodeAll(second), encodeAll(third)));
+    void isAssociative(
+            @ForAll("atoms") List<TestAtom> first,
+            @ForAll("atoms") List<TestAtom> second,
+            @ForAll("atoms") List<TestAtom> third) {
+        byte[] leftFirst =
+                merger.mergeRowLists(merger.mergeRowLists(encodeAll(first), encodeAll(second)), encodeAll(third));
+        byte[] rightFirst =
+                merger.mergeRowLists(encodeAll(first), merger.mergeRowLists(encodeAll(second), encodeAll(third)));
 
         assertThat(leftFirst).isEqualTo(rightFirst);
     }

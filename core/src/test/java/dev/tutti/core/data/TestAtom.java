@@ -9,13 +9,15 @@ import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
 
 /** An atom as plain values, drawn from small domains so that ties and shadowing are frequent. */
-record TestAtom(int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
+record TestAtom(
+        int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
     static final int NO_PATH = -1;
     static final int COLLECTION_COLUMN = 3;
 
     /** The order of the merge rule, written independently of the binary format. */
     static final Comparator<TestAtom> PRECEDENCE = Comparator.comparingLong(TestAtom::timestamp)
-            .thenComparingInt(atom -> List.of(AtomKind.PLAIN, AtomKind.EXPIRING, AtomKind.TOMBSTONE).indexOf(atom.kind))
+            .thenComparingInt(atom -> List.of(AtomKind.PLAIN, AtomKind.EXPIRING, AtomKind.TOMBSTONE)
+                    .indexOf(atom.kind))
             .thenComparingLong(TestAtom::expirySeconds)
             .thenComparingInt(TestAtom::value)
             .thenComparingLong(TestAtom::stamp);
@@ -33,16 +35,27 @@ record TestAtom(int row, int columnId, int path, AtomKind kind, long timestamp, 
                 .as(TestAtom::createValid);
     }
 
-    private static TestAtom createValid(int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
+    private static TestAtom createValid(
+            int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
         boolean isCollection = columnId == COLLECTION_COLUMN;
-        boolean isTombstone = kind == AtomKind.TOMBSTONE || columnId == Atoms.ROW_TOMBSTONE_COLUMN || (isCollection && path == NO_PATH);
+        boolean isTombstone = kind == AtomKind.TOMBSTONE
+                || columnId == Atoms.ROW_TOMBSTONE_COLUMN
+                || (isCollection && path == NO_PATH);
         AtomKind validKind = isTombstone ? AtomKind.TOMBSTONE : kind;
-        return new TestAtom(row, columnId, isCollection ? path : NO_PATH, validKind, timestamp,
-                validKind == AtomKind.EXPIRING ? expirySeconds : Atoms.NO_EXPIRY, isTombstone ? 0 : value, stamp);
+        return new TestAtom(
+                row,
+                columnId,
+                isCollection ? path : NO_PATH,
+                validKind,
+                timestamp,
+                validKind == AtomKind.EXPIRING ? expirySeconds : Atoms.NO_EXPIRY,
+                isTombstone ? 0 : value,
+                stamp);
     }
 
     static TestAtom createCell(int row, long timestamp) {
-        return new TestAtom(row, Atoms.FIRST_USER_COLUMN, NO_PATH, AtomKind.PLAIN, timestamp, Atoms.NO_EXPIRY, 0, timestamp);
+        return new TestAtom(
+                row, Atoms.FIRST_USER_COLUMN, NO_PATH, AtomKind.PLAIN, timestamp, Atoms.NO_EXPIRY, 0, timestamp);
     }
 
     static byte[] createRowKey(int row) {
@@ -59,13 +72,15 @@ record TestAtom(int row, int columnId, int path, AtomKind kind, long timestamp, 
             writer.writeCell(columnId, pathBytes, timestamp, expirySeconds, new byte[] {(byte) value}, 0, 1);
         }
         writer.endRow();
-        var mutation = new Mutation(PartitionKey.of(1, Bytes.EMPTY), writer.output().toByteArray());
+        var mutation =
+                new Mutation(PartitionKey.of(1, Bytes.EMPTY), writer.output().toByteArray());
         mutation.assignStamp(stamp);
         return mutation.rows();
     }
 
     static byte[] encodeAll(List<TestAtom> atoms) {
-        return new RowMerger().mergeRowLists(atoms.stream().map(TestAtom::encode).toList());
+        return new RowMerger()
+                .mergeRowLists(atoms.stream().map(TestAtom::encode).toList());
     }
 
     /** Decodes the atoms of regular rows. */
@@ -73,9 +88,15 @@ record TestAtom(int row, int columnId, int path, AtomKind kind, long timestamp, 
         var atoms = new ArrayList<TestAtom>();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (AtomCursor atom = new AtomCursor().reset(row); row.isRegular() && atom.next(); ) {
-                atoms.add(new TestAtom(rows[row.keyOffset() + 1], atom.columnId(),
-                        atom.hasPath() ? rows[atom.pathOffset()] : NO_PATH, atom.kind(), atom.timestamp(), atom.expirySeconds(),
-                        atom.isTombstone() ? 0 : rows[atom.valueOffset()] & 0xFF, atom.stamp()));
+                atoms.add(new TestAtom(
+                        rows[row.keyOffset() + 1],
+                        atom.columnId(),
+                        atom.hasPath() ? rows[atom.pathOffset()] : NO_PATH,
+                        atom.kind(),
+                        atom.timestamp(),
+                        atom.expirySeconds(),
+                        atom.isTombstone() ? 0 : rows[atom.valueOffset()] & 0xFF,
+                        atom.stamp()));
             }
         }
         return atoms;
