@@ -1,0 +1,36 @@
+package dev.tutti.bench.command;
+
+import dev.tutti.bench.scenario.LiveLoad;
+import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.Scenario;
+import java.time.Duration;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A scenario that kills and restarts nodes under live load. */
+abstract class FaultCommand extends ScenarioCommand {
+    @Mixin
+    LiveLoadOptions live = new LiveLoadOptions();
+
+    @Option(
+            names = "--convergence-deadline",
+            converter = DurationConverter.class,
+            defaultValue = "60s",
+            description = "Time from the restart within which the replicas must be identical.")
+    Duration deadline = Duration.ZERO;
+
+    @Option(
+            names = "--after-convergence",
+            converter = DurationConverter.class,
+            defaultValue = "30s",
+            description = "Measured time after convergence.")
+    Duration afterConvergence = Duration.ZERO;
+
+    abstract Scenario createScenario(LiveLoad liveLoad, Recovery recovery);
+
+    @Override
+    final Scenario createScenario() {
+        cluster.requireFaultCommands();
+        return createScenario(live.createLiveLoad(warmUp), new Recovery(deadline, afterConvergence));
+    }
+}

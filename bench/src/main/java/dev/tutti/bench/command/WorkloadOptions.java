@@ -1,0 +1,74 @@
+package dev.tutti.bench.command;
+
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import dev.tutti.bench.workload.WorkloadSettings;
+import java.util.Locale;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+/** The command-line form of {@link WorkloadSettings}. */
+final class WorkloadOptions {
+    @Option(names = "--seed", description = "Selects keys, values and the request sequence.")
+    long seed = 1;
+
+    @Option(names = "--listeners", description = "Listeners of this process.")
+    int listenerCount = 200_000;
+
+    @Option(names = "--zipf", description = "Zipf exponent of listener popularity; 0 is uniform.")
+    double zipfExponent = 0.99;
+
+    @Option(names = "--write-share", description = "Fraction of operations that write or delete.")
+    double writeShare = 0.27;
+
+    @Option(
+            names = "--hot-playlist-share",
+            description = "Fraction of all reads, and of playlist edits, on one playlist.")
+    double hotPlaylistShare;
+
+    @Option(
+            names = "--max-partition-rows",
+            description = "Long-tailed sizes of likes and playlists up to this; 0 is 20 rows each.")
+    int maxPartitionRows;
+
+    @Option(names = "--max-value-bytes", description = "Long-tailed sizes of notes up to this.")
+    int maxValueBytes = WorkloadSettings.MIN_VALUE_BYTES;
+
+    @Option(names = "--consistency", description = "ONE, QUORUM or ALL.")
+    DefaultConsistencyLevel consistency = DefaultConsistencyLevel.QUORUM;
+
+    @Option(
+            names = "--generator-index",
+            description = "Processes with different indexes use disjoint listeners; 0 creates the schema.")
+    int generatorIndex;
+
+    @Option(names = "--no-preload", description = "Use the rows that an earlier run with the same seed and sizes left.")
+    boolean skipsPreload;
+
+    @Option(
+            names = "--read-back",
+            converter = ReadBackConverter.class,
+            description = "Rows to check at the end: all, written or none.")
+    WorkloadSettings.ReadBack readBack = WorkloadSettings.ReadBack.ALL;
+
+    static final class ReadBackConverter implements ITypeConverter<WorkloadSettings.ReadBack> {
+        @Override
+        public WorkloadSettings.ReadBack convert(String text) {
+            return WorkloadSettings.ReadBack.valueOf(text.toUpperCase(Locale.ROOT));
+        }
+    }
+
+    WorkloadSettings createSettings() {
+        return new WorkloadSettings(
+                seed,
+                listenerCount,
+                zipfExponent,
+                writeShare,
+                hotPlaylistShare,
+                maxPartitionRows,
+                maxValueBytes,
+                consistency,
+                generatorIndex,
+                !skipsPreload,
+                readBack);
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tutti.bench.report;
+
+import dev.tutti.bench.load.Window;
+import java.io.PrintWriter;
+import java.util.Locale;
+
+/** Prints progress and reports as text. Confined to the thread that runs the benchmark. */
+public final class TextReporter implements Progress {
+    private static final String HEADER = "%-24s %6s %9s %23s %23s %7s %15s  errors"
+            .formatted(
+                    "phase",
+                    "time s",
+                    "ops/s",
+                    "read p50/p99/p99.9 ms",
+                    "write p50/p99/p99.9 ms",
+                    "late ms",
+                    "CPU us srv/cli");
+
+    private final PrintWriter output;
+    private boolean headerPrinted;
+
+    public TextReporter(PrintWriter output) {
+        this.output = output;
+    }
+
+    @Override
+    public void onStep(String name) {
+        printLine("%s ...", name.replace('_', ' '));
+    }
+
+    @Override
+    public void onWindow(Window window) {
+        if (!headerPrinted) {
+            printLine("%s", HEADER);
+            headerPrinted = true;
+        }
+        printWindow(window);
+    }
+
+    /** Prints the totals of the phases, the results, the wrong answers and the verdict. */
+    public void printReport(Report report) {
+        if (!report.phases().isEmpty()
+                && report.phases().size() < report.windows().size()) {
+            printLine("%nTotals%n%s", HEADER);
+            report.phases().forEach(this::printWindow);
+        }
+        printLine("");
+        report.results().forEach((name, value) -> printLine(value % 1 == 0 ? "%s: %.0f" : "%s: %.2f", name, value));
+        printLine(
+                "wrong_answers: %d %s",
+                report.violations().sumCounts(),
+                report.violations().counts().isEmpty()
+                        ? ""
+                        : report.violations().counts());
+        report.violations().examples().forEach(example -> printLine("  %s", example));
+        report.unmetConditions().forEach(condition -> printLine("unmet: %s", condition));
+        printLine("%s", report.hasPassed() ? "PASSED" : "FAILED");
+    }
+
+    private void printWindow(Window window) {
+        printLine(
+                "%-24s %6.0f %9.0f %23s %23s %7.2f %8.1f/%-6.1f  %s",
+                window.phase(),
+                window.startSeconds() + window.durationSeconds(),
+                window.operationsPerSecond(),
+                formatLatency(window.reads()),
+                formatLatency(window.writes()),
+                window.sendDelayP99Millis(),
+                window.serverCpuMicros(),
+                window.clientCpuMicros(),
+                window.errorCounts().isEmpty() ? "0" : window.errorCounts());
+    }
+
+    private static String formatLatency(Window.Latency latency) {
+        return latency.count() == 0
+                ? "-"
+                : String.format(
+                        Locale.ROOT, "%.2f/%.2f/%.2f", latency.p50Millis(), latency.p99Millis(), latency.p999Millis());
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation would need a dependency on Error Prone.
+    private void printLine(String format, Object... arguments) {
+        output.println(String.format(Locale.ROOT, format, arguments).stripTrailing());
+        output.flush();
+    }
+}

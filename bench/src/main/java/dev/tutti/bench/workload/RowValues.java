@@ -1,0 +1,75 @@
+package dev.tutti.bench.workload;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.tutti.bench.check.Versions;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Derives every cell from (partition key, row, version), so that a read is verified without storing values. Immutable. */
+final class RowValues {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final int CHECKSUM_BITS = 11;
+    private static final int DEVICE_BYTES = 8;
+    /** Far larger than a compression block, so that neighbouring values share no text. */
+    private static final int TEXT_OFFSET_COUNT = 1 << 18;
+
+    private final byte[] text;
+    private final int maxValueBytes;
+
+    RowValues(long seed, int maxValueBytes) {
+        this.maxValueBytes = maxValueBytes;
+        this.text = new byte[TEXT_OFFSET_COUNT + maxValueBytes];
+        var random = new SplittableRandom(seed);
+        for (int index = 0; index < text.length; index++) {
+            text[index] = (byte) random.nextInt('a', 'z' + 1);
+        }
+    }
+
+    static long hashRow(long partitionKey, int row, long version) {
+        return HASHER.hashLongLongLongToLong(partitionKey, row, version);
+    }
+
+    /** Maps {@code hash} to a Pareto-distributed size with the given tail exponent, capped at {@code maximum}. */
+    static int computeLongTailedSize(long hash, int minimum, int maximum, double exponent) {
+        double uniform = ((hash >>> 11) + 1) * 0x1p-53;
+        return minimum == maximum ? minimum : (int) Math.min(maximum, minimum * Math.pow(uniform, -1 / exponent));
+    }
+
+    ByteBuffer encodeCell(Table.Content content, long version, long rowHash) {
+        int offset = (int) rowHash & (TEXT_OFFSET_COUNT - 1);
+        return switch (content) {
+            case VERSION -> encodeLong((version << CHECKSUM_BITS) | (rowHash & ((1 << CHECKSUM_BITS) - 1)));
+            case NUMBER -> encodeLong(rowHash >>> 38);
+            case DEVICE -> ByteBuffer.wrap(text, offset, DEVICE_BYTES);
+            case NOTE ->
+                ByteBuffer.wrap(
+                        text,
+                        offset,
+                        computeLongTailedSize(rowHash, WorkloadSettings.MIN_VALUE_BYTES, maxValueBytes, 1));
+        };
+    }
+
+    /** Returns the version of which {@code cells}, by column index, are the exact content, or {@link Versions#CORRUPT}. */
+    long decodeVersion(Table table, long partitionKey, int row, IntFunction<@Nullable ByteBuffer> cells) {
+        ByteBuffer versionCell = cells.apply(0);
+        if (versionCell == null || versionCell.remaining() != Long.BYTES) {
+            return Versions.CORRUPT;
+        }
+        long version = versionCell.getLong(versionCell.position()) >>> CHECKSUM_BITS;
+        long rowHash = hashRow(partitionKey, row, version);
+        for (int index = 0; index < table.columns.size(); index++) {
+            if (!encodeCell(table.columns.get(index).content(), version, rowHash)
+                    .equals(cells.apply(index))) {
+                return Versions.CORRUPT;
+            }
+        }
+        return version;
+    }
+
+    static ByteBuffer encodeLong(long value) {
+        return ByteBuffer.allocate(Long.BYTES).putLong(0, value);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tutti.bench.workload;
+
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+
+/**
+ * The parameters of the {@code zolt} workload.
+ *
+ * @param seed selects the keys, the values and the request sequence
+ * @param listenerCount the listeners of this generator process
+ * @param zipfExponent 0 draws listeners uniformly
+ * @param writeShare the fraction of operations that are writes or deletes
+ * @param hotPlaylistShare the fraction of all reads, and of playlist edits, that go to one playlist
+ * @param maxPartitionRows 0 for 20 rows; otherwise likes and playlists have a long-tailed size up to this
+ * @param maxValueBytes notes have a long-tailed size from {@link #MIN_VALUE_BYTES} up to this
+ * @param generatorIndex generator processes with different indexes use disjoint listeners
+ * @param preload false starts from whatever an earlier run with the same seed and sizes left
+ */
+public record WorkloadSettings(
+        long seed,
+        int listenerCount,
+        double zipfExponent,
+        double writeShare,
+        double hotPlaylistShare,
+        int maxPartitionRows,
+        int maxValueBytes,
+        DefaultConsistencyLevel consistency,
+        int generatorIndex,
+        boolean preload,
+        ReadBack readBack) {
+    public static final int MIN_VALUE_BYTES = 24;
+    public static final int MAX_VALUE_BYTES = 1 << 20;
+    public static final int MAX_GENERATOR_INDEX = 4095;
+
+    /** The rows that are read and checked at the end of a run. */
+    public enum ReadBack {
+        ALL,
+        WRITTEN,
+        NONE
+    }
+
+    public WorkloadSettings {
+        checkRange("listenerCount", listenerCount, 1, 10_000_000);
+        checkRange("zipfExponent", zipfExponent, 0, 10);
+        checkRange("writeShare", writeShare, 0, 1);
+        checkRange("hotPlaylistShare", hotPlaylistShare, 0, 1);
+        checkRange("maxPartitionRows", maxPartitionRows, 0, 1_000_000);
+        checkRange("maxValueBytes", maxValueBytes, MIN_VALUE_BYTES, MAX_VALUE_BYTES);
+        checkRange("generatorIndex", generatorIndex, 0, MAX_GENERATOR_INDEX);
+    }
+
+    /** Returns the standard workload: Zipf 0.99, 27% writes, QUORUM, preloaded and read back in full. */
+    public static WorkloadSettings createDefault(long seed, int listenerCount) {
+        return new WorkloadSettings(
+                seed,
+                listenerCount,
+                0.99,
+                0.27,
+                0,
+                0,
+                MIN_VALUE_BYTES,
+                DefaultConsistencyLevel.QUORUM,
+                0,
+                true,
+                ReadBack.ALL);
+    }
+
+    /** Returns the partition key of {@code index}: 20 bits of seed, 12 of generator index and 32 of index. */
+    public long computePartitionKey(long index) {
+        return (seed << 44) + ((long) generatorIndex << 32) + index;
+    }
+
+    private static void checkRange(String name, Number value, int minimum, int maximum) {
+        if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
+            throw new IllegalArgumentException("%s=%s is outside [%d, %d]".formatted(name, value, minimum, maximum));
+        }
+    }
+}
