@@ -1,0 +1,122 @@
+package dev.tutti.core.simulation;
+
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.Clock;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.WorkClass;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/**
+ * A loop whose tasks keep their order but interleave at random with those of other loops. A blocking task runs
+ * atomically at a random time between its submission and its completion.
+ */
+final class SimulatedEventLoop implements EventLoop {
+    private static final long MIN_TASK_DELAY_NANOS = 1_000;
+    private static final long MAX_TASK_DELAY_NANOS = 30_000;
+
+    /** Checks for cancellation when it runs, since a pause may defer it after it has left the event queue. */
+    private final class Timer implements Cancellable {
+        private final Cancellable event;
+        private boolean isCancelled;
+
+        Timer(long delayNanos, Runnable task) {
+            event = simulation.schedule(
+                    Math.max(delayNanos, MIN_TASK_DELAY_NANOS),
+                    () -> process.runTask(() -> {
+                        if (!isCancelled) {
+                            task.run();
+                        }
+                    }));
+        }
+
+        @Override
+        public void cancel() {
+            isCancelled = true;
+            event.cancel();
+        }
+    }
+
+    private final Simulation simulation;
+    private final SimulatedProcess process;
+    private final Clock clock;
+    private final RandomGenerator timingRandom;
+    private final RandomGenerator taskRandom;
+    private long lastTaskNanos;
+    private long lastLogCompletionNanos;
+
+    SimulatedEventLoop(Simulation simulation, SimulatedProcess process, Clock clock) {
+        this.simulation = simulation;
+        this.process = process;
+        this.clock = clock;
+        timingRandom = simulation.createRandom();
+        taskRandom = simulation.createRandom();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        long delayNanos = timingRandom.nextLong(MIN_TASK_DELAY_NANOS, MAX_TASK_DELAY_NANOS);
+        lastTaskNanos = Math.max(lastTaskNanos, simulation.getNowNanos() + delayNanos);
+        runAt(lastTaskNanos, task);
+    }
+
+    @Override
+    public Clock getClock() {
+        return clock;
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+        return taskRandom;
+    }
+
+    @Override
+    public Cancellable schedule(long delayNanos, Runnable task) {
+        return new Timer(delayNanos, task);
+    }
+
+    @Override
+    public void runAfterBatch(Runnable task) {
+        execute(task);
+    }
+
+    @Override
+    public <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task) {
+        long nowNanos = simulation.getNowNanos();
+        long startNanos = workClass == WorkClass.LOG ? Math.max(nowNanos, lastLogCompletionNanos) : nowNanos;
+        long runNanos = startNanos + drawHalfDiskLatencyNanos();
+        long completionNanos = runNanos + drawHalfDiskLatencyNanos();
+        if (workClass == WorkClass.LOG) {
+            lastLogCompletionNanos = completionNanos;
+        }
+        var outcome = new CompletableFuture<T>();
+        var future = new CompletableFuture<T>();
+        runAt(runNanos, () -> completeWith(outcome, task));
+        runAt(completionNanos, () -> {
+            if (outcome.isCompletedExceptionally()) {
+                future.completeExceptionally(outcome.exceptionNow());
+            } else {
+                future.complete(outcome.resultNow());
+            }
+        });
+        return future;
+    }
+
+    /** Completes future with the result or the exception of task. */
+    static <T> void completeWith(CompletableFuture<T> future, Callable<T> task) {
+        try {
+            future.complete(task.call());
+        } catch (Exception e) {
+            future.completeExceptionally(e);
+        }
+    }
+
+    private long drawHalfDiskLatencyNanos() {
+        return MIN_TASK_DELAY_NANOS + timingRandom.nextLong(process.getMaxDiskLatencyNanos() / 2 + 1);
+    }
+
+    private void runAt(long timeNanos, Runnable task) {
+        simulation.schedule(timeNanos - simulation.getNowNanos(), () -> process.runTask(task));
+    }
+}

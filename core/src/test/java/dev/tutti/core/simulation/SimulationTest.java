@@ -1,0 +1,61 @@
+package dev.tutti.core.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.RpcMethod;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class SimulationTest {
+    private static final RpcMethod<String, String> ECHO = new RpcMethod<>("echo", String.class, String.class);
+    private static final long TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
+
+    private final Simulation simulation = new Simulation(1);
+    private final Rpc client = startEchoServer(simulation.addMachine("client").startProcess());
+    private final SimulatedMachine server = simulation.addMachine("server");
+
+    @Test
+    void defersMessagesDuringPause() {
+        SimulatedProcess process = server.startProcess();
+        startEchoServer(process);
+        process.pause();
+        CompletableFuture<String> response = callServer();
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(response).isNotDone();
+        process.resume();
+        assertThat(simulation.await(response)).isEqualTo("text");
+    }
+
+    @Test
+    void reportsKilledPeerAndReconnectsAfterRestart() {
+        startEchoServer(server.startProcess());
+        server.killProcess();
+        assertThatThrownBy(() -> simulation.await(callServer())).hasMessageContaining("lost its connection");
+        assertThatThrownBy(() -> simulation.await(callServer())).hasMessageContaining("is unreachable");
+        startEchoServer(server.startProcess());
+        simulation.runFor(Duration.ofSeconds(1));
+        assertThat(simulation.await(callServer())).isEqualTo("text");
+    }
+
+    @Test
+    void failsWhenTaskThrows() {
+        server.startProcess().getLoop(0).execute(() -> {
+            throw new IllegalStateException("expected");
+        });
+        assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1))).hasRootCauseMessage("expected");
+    }
+
+    private CompletableFuture<String> callServer() {
+        return client.call(new Endpoint("server", 0), ECHO, "text", TIMEOUT_NANOS);
+    }
+
+    private static Rpc startEchoServer(SimulatedProcess process) {
+        var rpc = new Rpc(process.getLoop(0), process.getTransport(0));
+        rpc.register(ECHO, (_, request) -> CompletableFuture.completedFuture(request));
+        return rpc;
+    }
+}
