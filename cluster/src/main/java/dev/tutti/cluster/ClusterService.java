@@ -1,0 +1,79 @@
+package dev.tutti.cluster;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * A member's access to metadata and liveness. Thread-safe. Listeners run and futures complete on the control loop, so
+ * callers on other loops must hop back.
+ */
+public interface ClusterService {
+    interface StatusListener {
+        void handleStatusChange(int nodeId, NodeStatus status);
+    }
+
+    /** Returns the latest epoch that is durable on this node. */
+    ClusterMetadata getMetadata();
+
+    int getLocalNodeId();
+
+    StartKind getStartKind();
+
+    /** Adds a listener for later epochs. They arrive in ascending order, but some may be skipped. */
+    void addMetadataListener(Consumer<ClusterMetadata> listener);
+
+    void addStatusListener(StatusListener listener);
+
+    /**
+     * Has the change decided. The result, which contains it, comes once every live node has adopted it or a few
+     * seconds have passed, so a schema statement needs no further wait for agreement. Fails with {@link
+     * ChangeFailedException}.
+     */
+    CompletableFuture<ClusterMetadata> propose(MetadataChange change);
+
+    /**
+     * Returns metadata of at least this epoch, asking the node at sourceAddress, which is known to have it. Cheap to
+     * call repeatedly. Fails with {@link dev.tutti.core.runtime.RpcException} after a few seconds.
+     */
+    CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress);
+
+    /**
+     * Completes once a majority of the replicas of every range of the keyspace hold the epoch durably. Fails with
+     * {@link ChangeFailedException}, as OUTCOME_UNKNOWN.
+     */
+    CompletableFuture<Void> waitUntilMajoritiesAdopt(int keyspaceId, long epoch);
+
+    /** Returns DOWN for a node that is not a member. One array read. */
+    NodeStatus getNodeStatus(int nodeId);
+
+    default boolean isAlive(int nodeId) {
+        return getNodeStatus(nodeId) != NodeStatus.DOWN;
+    }
+
+    /** Announces this node's status, which is STARTING at first. Announce DOWN just before a planned stop. */
+    void setLocalStatus(NodeStatus status);
+
+    /**
+     * Returns whether the wall clock is now within the allowed offset of most measured peers, this node included. A
+     * jump is noticed by the next call. False until a peer has been measured, unless the node is the only member.
+     */
+    boolean isClockTrusted();
+
+    CompletableFuture<ClusterStatus> getStatus();
+
+    /**
+     * The operator's override for the permanent loss of a majority of acceptors: continues from the latest epoch that
+     * a live node holds, with live acceptors. The lost acceptors must never start again with their disks. Fails with
+     * {@link ChangeFailedException}.
+     */
+    CompletableFuture<ClusterMetadata> recoverMetadata();
+
+    /**
+     * Completes when the node must stop serving: normally once it has been decommissioned, and with {@link
+     * MembershipException} if it was removed or replaced, or has founded a second cluster by mistake.
+     */
+    CompletableFuture<Void> getTermination();
+}

@@ -1,0 +1,33 @@
+package dev.tutti.cluster.change;
+
+import java.util.List;
+
+/** A change of membership or placement. Once decided, it proceeds without its proposer. */
+public sealed interface RingChange extends MetadataChange {
+    /** A process with a data directory that is not a member yet. */
+    record Candidate(String address, String rack, int shardCount, long diskId) {}
+
+    /** The version of a range's replica set at which a fill was done. */
+    record FilledRange(int keyspaceId, int range, long version) {}
+
+    /** Admits a new node. Idempotent per diskId. */
+    record Join(Candidate candidate) implements RingChange {}
+
+    /** Gives the identity of the member whose disk is replacedDiskId to the candidate. Idempotent per diskId. */
+    record Replace(long replacedDiskId, Candidate candidate) implements RingChange {}
+
+    /** Moves a live node's ranges to the others, after which it stops. */
+    record Decommission(int nodeId) implements RingChange {}
+
+    /** Declares a node dead for good, and rebuilds its ranges from the other replicas. It cannot be cancelled. */
+    record RemoveNode(int nodeId) implements RingChange {}
+
+    /** Reverses a decommission, or turns a join into one. */
+    record CancelMove(int nodeId) implements RingChange {}
+
+    /** Reports completed fill tasks. Entries with an obsolete version are ignored. Send many ranges at once. */
+    record ReportFilled(int nodeId, List<FilledRange> ranges) implements RingChange {}
+
+    /** Moves the acceptor duty from a node that is down to another one. */
+    record ReplaceAcceptor(int oldNodeId, int newNodeId) implements RingChange {}
+}

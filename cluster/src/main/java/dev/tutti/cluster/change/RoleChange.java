@@ -1,0 +1,22 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.Role;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of roles or their rights. */
+public sealed interface RoleChange extends MetadataChange {
+    record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
+
+    /** Null leaves a field as it is. */
+    record AlterRole(
+            String role,
+            @Nullable String passwordHash,
+            @Nullable Boolean isSuperuser) implements RoleChange {}
+
+    record DropRole(String role) implements RoleChange {}
+
+    record GrantRights(String role, List<Role.Grant> grants) implements RoleChange {}
+
+    record RevokeRights(String role, List<Role.Grant> grants) implements RoleChange {}
+}

@@ -1,0 +1,45 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.TableOptions;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of keyspaces or tables. For IF [NOT] EXISTS, the caller ignores the corresponding rejection. */
+public sealed interface SchemaChange extends MetadataChange {
+    /** A column without an id. The order of the definitions of one key kind is the order of that key. */
+    record ColumnDefinition(String name, ColumnKind kind, String type, boolean isDescending) {}
+
+    record CreateKeyspace(String keyspace, Replication replication) implements SchemaChange {}
+
+    /** Changing the replication factor moves ranges; changing it back cancels the move. */
+    record AlterKeyspace(String keyspace, Replication replication) implements SchemaChange {}
+
+    record DropKeyspace(String keyspace) implements SchemaChange {}
+
+    record CreateTable(String keyspace, String table, List<ColumnDefinition> columns, TableOptions options)
+            implements SchemaChange {}
+
+    /** With ignoresExisting, columns that exist are skipped; without, they make the change INVALID. */
+    record AddColumns(String keyspace, String table, List<ColumnDefinition> columns, boolean ignoresExisting)
+            implements SchemaChange {}
+
+    /** With ignoresMissing, unknown columns are skipped; without, they make the change INVALID. */
+    record DropColumns(String keyspace, String table, List<String> columns, boolean ignoresMissing)
+            implements SchemaChange {}
+
+    /** Null leaves an option as it is. */
+    record AlterTableOptions(
+            String keyspace,
+            String table,
+            @Nullable Integer gcGraceSeconds,
+            @Nullable Integer defaultTtlSeconds,
+            @Nullable String comment)
+            implements SchemaChange {}
+
+    /** Gives the table a new id. It is complete after {@code ClusterService.waitUntilMajoritiesAdopt}. */
+    record TruncateTable(String keyspace, String table) implements SchemaChange {}
+
+    record DropTable(String keyspace, String table) implements SchemaChange {}
+}

@@ -1,0 +1,13 @@
+package dev.tutti.cluster.metadata;
+
+import java.util.UUID;
+
+/**
+ * What is fixed when a cluster is founded.
+ *
+ * @param id random, so that two clusters with equal names and addresses never mix
+ * @param rangeCount a power of two
+ * @param minGraceSeconds the lower limit of every table's effective grace period
+ */
+public record ClusterIdentity(
+        UUID id, String name, String dataCenter, int rangeCount, int minGraceSeconds, long foundingMicros) {}

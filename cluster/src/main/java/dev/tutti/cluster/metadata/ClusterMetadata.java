@@ -1,0 +1,243 @@
+package dev.tutti.cluster.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.core.runtime.Endpoint;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One epoch of membership, placement, schema and roles. Immutable. Lookups by id are array reads. */
+public final class ClusterMetadata {
+    private final MetadataSnapshot snapshot;
+    private final @Nullable NodeInfo[] nodesById;
+    private final @Nullable KeyspaceMetadata[] keyspacesById;
+    private final @Nullable TableMetadata[] tablesById;
+    private final @Nullable Endpoint[][] endpointsByNodeId;
+
+    public ClusterMetadata(MetadataSnapshot snapshot) {
+        this.snapshot = snapshot;
+        Schema schema = snapshot.schema();
+        nodesById = indexById(
+                getNodes(), NodeInfo::id, new NodeInfo[snapshot.topology().nextNodeId()]);
+        keyspacesById = indexById(getKeyspaces(), KeyspaceMetadata::id, new KeyspaceMetadata[schema.nextKeyspaceId()]);
+        tablesById = indexById(getTables(), TableMetadata::id, new TableMetadata[schema.nextTableId()]);
+        endpointsByNodeId = new Endpoint[nodesById.length][];
+        for (NodeInfo node : getNodes()) {
+            endpointsByNodeId[node.id()] = new Endpoint[node.shardCount()];
+        }
+    }
+
+    public MetadataSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    public long getEpoch() {
+        return snapshot.epoch();
+    }
+
+    public ClusterIdentity getIdentity() {
+        return snapshot.identity();
+    }
+
+    public int getRangeCount() {
+        return snapshot.identity().rangeCount();
+    }
+
+    /** Returns the members, ascending by id. */
+    public List<NodeInfo> getNodes() {
+        return snapshot.topology().nodes();
+    }
+
+    public @Nullable NodeInfo getNode(int nodeId) {
+        return getById(nodesById, nodeId);
+    }
+
+    public @Nullable NodeInfo getNodeByAddress(String address) {
+        return findFirst(getNodes(), node -> node.address().equals(address));
+    }
+
+    public @Nullable NodeInfo getNodeByDiskId(long diskId) {
+        return findFirst(getNodes(), node -> node.diskId() == diskId);
+    }
+
+    /** @throws IllegalArgumentException if the node is not a member; those named in a replica set always are */
+    public NodeInfo requireNode(int nodeId) {
+        NodeInfo node = getNode(nodeId);
+        if (node == null) {
+            throw new IllegalArgumentException("nodeId=" + nodeId + " is not a member at epoch=" + getEpoch());
+        }
+        return node;
+    }
+
+    /** Returns the shard of a member that owns the range. */
+    public Endpoint getEndpoint(int nodeId, int range) {
+        NodeInfo node = requireNode(nodeId);
+        int shard = range % node.shardCount();
+        // Threads may race to fill the cache, which is harmless because Endpoint is immutable.
+        Endpoint endpoint = endpointsByNodeId[nodeId][shard];
+        if (endpoint == null) {
+            endpoint = new Endpoint(node.address(), shard);
+            endpointsByNodeId[nodeId][shard] = endpoint;
+        }
+        return endpoint;
+    }
+
+    public Endpoint getControlEndpoint(int nodeId) {
+        return Endpoint.ofControl(requireNode(nodeId).address());
+    }
+
+    public List<Integer> getAcceptorIds() {
+        return snapshot.topology().acceptorIds();
+    }
+
+    public List<KeyspaceMetadata> getKeyspaces() {
+        return snapshot.schema().keyspaces();
+    }
+
+    public @Nullable KeyspaceMetadata getKeyspace(int keyspaceId) {
+        return getById(keyspacesById, keyspaceId);
+    }
+
+    public @Nullable KeyspaceMetadata getKeyspace(String name) {
+        return findFirst(getKeyspaces(), keyspace -> keyspace.name().equals(name));
+    }
+
+    public List<TableMetadata> getTables() {
+        return snapshot.schema().tables();
+    }
+
+    public List<TableMetadata> getTables(int keyspaceId) {
+        return getTables().stream()
+                .filter(table -> table.keyspaceId() == keyspaceId)
+                .toList();
+    }
+
+    public @Nullable TableMetadata getTable(int tableId) {
+        return getById(tablesById, tableId);
+    }
+
+    public @Nullable TableMetadata getTable(String keyspaceName, String name) {
+        KeyspaceMetadata keyspace = getKeyspace(keyspaceName);
+        return keyspace == null
+                ? null
+                : findFirst(
+                        getTables(),
+                        table -> table.keyspaceId() == keyspace.id()
+                                && table.name().equals(name));
+    }
+
+    /** Returns true for a dropped or truncated id, and false for a live one or one of a later epoch. */
+    public boolean isTableDropped(int tableId) {
+        return tableId < tablesById.length && getTable(tableId) == null;
+    }
+
+    /** Returns true for a dropped id, and false for a live one or one of a later epoch. */
+    public boolean isKeyspaceDropped(int keyspaceId) {
+        return keyspaceId < keyspacesById.length && getKeyspace(keyspaceId) == null;
+    }
+
+    /** Returns a value that changes with every schema statement. */
+    public UUID getSchemaVersion() {
+        return UUID.nameUUIDFromBytes(
+                (getIdentity().id() + "/schema/" + snapshot.schema().modificationEpoch()).getBytes(UTF_8));
+    }
+
+    public List<Role> getRoles() {
+        return snapshot.roles();
+    }
+
+    public @Nullable Role getRole(String name) {
+        return findFirst(getRoles(), role -> role.name().equals(name));
+    }
+
+    /** @throws IllegalArgumentException if the keyspace does not exist; that of a live table always does */
+    public ReplicaSet getReplicaSet(int keyspaceId, int range) {
+        KeyspaceMetadata keyspace = getKeyspace(keyspaceId);
+        if (keyspace == null) {
+            throw new IllegalArgumentException("keyspaceId=" + keyspaceId + " does not exist at epoch=" + getEpoch());
+        }
+        return keyspace.replicaSets().get(range);
+    }
+
+    /** Returns the number of (keyspace, range) pairs whose replica set satisfies the predicate. */
+    public int countRanges(Predicate<ReplicaSet> predicate) {
+        return getKeyspaces().stream()
+                .flatMap(keyspace -> keyspace.replicaSets().getRuns().stream())
+                .filter(run -> predicate.test(run.value()))
+                .mapToInt(RangeTable.Run::length)
+                .sum();
+    }
+
+    /** Returns the ranges that the node has yet to report filled, ascending by keyspace and range. */
+    public List<FillTask> getFillTasks(int nodeId) {
+        var tasks = new ArrayList<FillTask>();
+        for (KeyspaceMetadata keyspace : getKeyspaces()) {
+            for (int range = 0; range < getRangeCount(); range++) {
+                if (keyspace.replicaSets().get(range).isUnfilled(nodeId)) {
+                    tasks.add(createFillTask(nodeId, keyspace, range));
+                }
+            }
+        }
+        return tasks;
+    }
+
+    private FillTask createFillTask(int nodeId, KeyspaceMetadata keyspace, int range) {
+        ReplicaSet replicas = keyspace.replicaSets().get(range);
+        int[] sources = Arrays.stream(replicas.current())
+                .filter(id -> id != nodeId && requireNode(id).state() != NodeState.REMOVING)
+                .toArray();
+        int[] departing =
+                Arrays.stream(sources).filter(id -> !replicas.isTarget(id)).toArray();
+        boolean isRetained = replicas.isCurrent(nodeId);
+        int requiredCount = replicas.getIntersectionCount() - (isRetained ? 1 : 0);
+        return new FillTask(keyspace.id(), range, replicas.version(), sources, departing, requiredCount, isRetained);
+    }
+
+    /**
+     * Computes the tokens that drivers are told, ascending per node id. Each run of equal preference lists puts its
+     * nodes on its last tokens, so a driver's walk finds them in order. A joining node may have none yet. The result
+     * is final once no range is moving.
+     */
+    public SortedMap<Integer, List<Long>> computeAdvertisedTokens() {
+        var tokens = new TreeMap<Integer, List<Long>>();
+        getNodes().forEach(node -> tokens.put(node.id(), new ArrayList<>()));
+        long tokensPerRange = Long.divideUnsigned(-1, getRangeCount()) + 1;
+        long endToken = Long.MIN_VALUE;
+        for (RangeTable.Run<int[]> run : snapshot.topology().settledRing().getRuns()) {
+            endToken += run.length() * tokensPerRange;
+            int[] nodeIds = run.value();
+            for (int slot = 0; slot < nodeIds.length; slot++) {
+                List<Long> nodeTokens = tokens.get(nodeIds[slot]);
+                if (nodeTokens != null) {
+                    nodeTokens.add(endToken - nodeIds.length + slot);
+                }
+            }
+        }
+        return tokens;
+    }
+
+    private static <T> @Nullable T[] indexById(List<T> items, ToIntFunction<T> getId, @Nullable T[] index) {
+        items.forEach(item -> index[getId.applyAsInt(item)] = item);
+        return index;
+    }
+
+    private static <T> @Nullable T getById(@Nullable T[] index, int id) {
+        return id >= 0 && id < index.length ? index[id] : null;
+    }
+
+    private static <T> @Nullable T findFirst(List<T> items, Predicate<T> predicate) {
+        for (T item : items) {
+            if (predicate.test(item)) {
+                return item;
+            }
+        }
+        return null;
+    }
+}

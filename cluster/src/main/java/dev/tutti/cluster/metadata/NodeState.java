@@ -1,0 +1,17 @@
+package dev.tutti.cluster.metadata;
+
+/** A member's part in the ring. Liveness is separate and never changes it. */
+public enum NodeState {
+    /** Still filling some of its ranges. Becomes NORMAL by itself, or LEAVING if the join is cancelled. */
+    JOINING,
+    NORMAL,
+    /** Alive and handing over its ranges. Disappears from the metadata when it has none left. */
+    LEAVING,
+    /** Declared dead for good; the other replicas supply its ranges. Disappears like a LEAVING node. */
+    REMOVING;
+
+    /** Returns whether the target placement gives ranges to a node in this state. */
+    public boolean isPlaceable() {
+        return this == JOINING || this == NORMAL;
+    }
+}

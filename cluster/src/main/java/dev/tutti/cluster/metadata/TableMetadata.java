@@ -1,0 +1,37 @@
+package dev.tutti.cluster.metadata;
+
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table.
+ *
+ * @param id positive and never reused; TRUNCATE allocates a new one
+ * @param uuid the id that drivers see, which survives TRUNCATE
+ * @param columns ascending by id, so key columns are in key order
+ * @param droppedColumnIds ascending; the atoms of these columns are garbage
+ * @param modificationEpoch the epoch in which this record last changed
+ */
+public record TableMetadata(
+        int id,
+        UUID uuid,
+        int keyspaceId,
+        String name,
+        List<ColumnMetadata> columns,
+        List<Integer> droppedColumnIds,
+        TableOptions options,
+        GracePolicy gracePolicy,
+        long modificationEpoch) {
+
+    public @Nullable ColumnMetadata getColumn(String columnName) {
+        return columns.stream()
+                .filter(column -> column.name().equals(columnName))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public List<ColumnMetadata> getColumns(ColumnKind kind) {
+        return columns.stream().filter(column -> column.kind() == kind).toList();
+    }
+}
