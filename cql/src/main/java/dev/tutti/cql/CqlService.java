@@ -1,7 +1,24 @@
 package dev.tutti.cql;
 
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.connection.NodeCqlService;
+import dev.tutti.replication.request.DataService;
+import java.util.List;
+
 /** A node's CQL front end: the state that all client connections share. Thread-safe. */
 public interface CqlService {
+    /** Creates the front end of a node; shardLoops and dataServices are indexed by shard. */
+    static CqlService create(
+            CqlSettings settings,
+            ClusterService cluster,
+            List<? extends EventLoop> shardLoops,
+            List<? extends DataService> dataServices,
+            Authenticator authenticator,
+            RequestObserver observer) {
+        return new NodeCqlService(settings, cluster, shardLoops, dataServices, authenticator, observer);
+    }
+
     /**
      * Opens a connection whose requests are coordinated by the shard at shardIndex. Must be called on that shard's
      * loop, which then owns the connection.
@@ -9,7 +26,7 @@ public interface CqlService {
     CqlConnection openConnection(int shardIndex, ClientChannel channel);
 
     /**
-     * Answers every later statement with IsBootstrapping before anything is sent, which makes drivers retry it on
+     * Answers every later read and write with IsBootstrapping before anything is sent, which makes drivers retry it on
      * another node. Requests in flight complete normally.
      */
     void startDraining();

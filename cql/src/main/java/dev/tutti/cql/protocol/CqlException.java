@@ -2,6 +2,7 @@ package dev.tutti.cql.protocol;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.MalformedDataException;
 
 /** A request's failure, as the client receives it. Carries no stack trace, so that refusing is cheap. */
 public final class CqlException extends RuntimeException {
@@ -53,6 +54,10 @@ public final class CqlException extends RuntimeException {
 
     public static CqlException protocol(String message) {
         return new CqlException(ErrorCode.PROTOCOL_ERROR, message);
+    }
+
+    public static CqlException malformed(MalformedDataException cause) {
+        return protocol("Malformed request: " + cause.getMessage());
     }
 
     public static CqlException unauthorized(String message) {

@@ -24,6 +24,7 @@ import java.math.BigInteger;
 import java.net.InetAddress;
 import java.time.DateTimeException;
 import java.util.HexFormat;
+import java.util.UUID;
 
 /**
  * A scalar constant in a statement's text.
@@ -87,7 +88,8 @@ public record Literal(Kind kind, String text) {
             case BLOB -> HexFormat.of().parseHex(text, "0x".length(), text.length());
             case BOOLEAN -> Values.ofBoolean(Boolean.parseBoolean(text));
             case TINYINT -> new byte[] {Byte.parseByte(text)};
-            case SMALLINT -> new ByteWriter(Short.BYTES).writeShort(Short.parseShort(text)).toByteArray();
+            case SMALLINT ->
+                new ByteWriter(Short.BYTES).writeShort(Short.parseShort(text)).toByteArray();
             case INT -> Values.ofInt(Integer.parseInt(text));
             case BIGINT -> Values.ofLong(Long.parseLong(text));
             case VARINT -> new BigInteger(text).toByteArray();

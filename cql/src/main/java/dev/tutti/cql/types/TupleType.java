@@ -37,7 +37,8 @@ public record TupleType(List<CqlType> componentTypes) implements CqlType {
         List<byte @Nullable []> components = split(value);
         for (int index = 0; index < components.size(); index++) {
             byte[] component = components.get(index);
-            Wire.writeBytes(output, component == null ? null : componentTypes.get(index).validate(component));
+            Wire.writeBytes(
+                    output, component == null ? null : componentTypes.get(index).validate(component));
         }
         return output.toByteArray();
     }

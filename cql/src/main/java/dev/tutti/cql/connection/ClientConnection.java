@@ -1,0 +1,237 @@
+package dev.tutti.cql.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.cql.Authenticator;
+import dev.tutti.cql.ClientChannel;
+import dev.tutti.cql.CqlConnection;
+import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.ddl.Credentials;
+import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.execution.Shard;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.FrameDecoder;
+import dev.tutti.cql.protocol.Lz4Bodies;
+import dev.tutti.cql.protocol.ResponseWriter;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.system.SystemTables;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The handshake, login and frame dispatch of one connection. Confined to its shard's loop. */
+final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
+    /** The legal transitions follow the order of the constants, except that a failed login returns to LOGIN. */
+    private enum State {
+        STARTUP,
+        LOGIN,
+        CHECKING_PASSWORD,
+        READY
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
+    private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
+    private static final String COMPRESSION_OPTION = "COMPRESSION";
+    private static final String CQL_VERSION_OPTION = "CQL_VERSION";
+    private static final String LZ4 = "lz4";
+
+    private final NodeCqlService service;
+    private final Shard shard;
+    private final ClientChannel channel;
+    private final ResponseWriter responses;
+    private final FrameDecoder decoder;
+    private final Session session;
+    private final EventBroadcaster.Subscriber subscriber;
+    private State state = State.STARTUP;
+    private @Nullable StatementHandler statements;
+    private long unauthenticatedByteCount;
+    private int loginAttemptCount;
+
+    ClientConnection(NodeCqlService service, Shard shard, ClientChannel channel) {
+        this.service = service;
+        this.shard = shard;
+        this.channel = channel;
+        responses = new ResponseWriter(channel);
+        decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
+        session = new Session(shard, responses);
+        subscriber = new EventBroadcaster.Subscriber(shard.getLoop(), responses);
+    }
+
+    @Override
+    public void receive(byte[] array, int offset, int length) {
+        decoder.decode(array, offset, length);
+        if (state != State.READY && !responses.isClosed()) {
+            unauthenticatedByteCount += length;
+            int limit = shard.getSettings().maxUnauthenticatedBytes();
+            if (unauthenticatedByteCount > limit) {
+                handleRefusal(0, CqlException.protocol("More than " + limit + " bytes were sent before login"), true);
+            }
+        }
+    }
+
+    @Override
+    public boolean isReady() {
+        return state == State.READY;
+    }
+
+    @Override
+    public int getInFlightCount() {
+        return session.getInFlightCount();
+    }
+
+    @Override
+    public void close() {
+        decoder.stop();
+        responses.close();
+        service.getEvents().unsubscribe(subscriber);
+    }
+
+    @Override
+    public void handleRefusal(int streamId, CqlException error, boolean isFatal) {
+        responses.writeError(streamId, error);
+        if (isFatal && !responses.isClosed()) {
+            close();
+            channel.closeAfterFlush();
+        }
+    }
+
+    @Override
+    public void handleFrame(int flags, int streamId, int opcode, ByteReader frameBody) {
+        try {
+            ByteReader body = unwrapBody(flags, frameBody);
+            switch (opcode) {
+                case Frame.EXECUTE, Frame.QUERY, Frame.PREPARE, Frame.BATCH -> {
+                    checkState(State.READY, opcode);
+                    requireNonNull(statements).handle(flags, streamId, opcode, body);
+                }
+                case Frame.OPTIONS -> responses.writeFrame(streamId, Frame.SUPPORTED, ClientConnection::writeSupported);
+                case Frame.STARTUP -> handleStartup(streamId, Wire.readStringMap(body));
+                case Frame.AUTH_RESPONSE -> handleLogin(streamId, Wire.readBytes(body));
+                case Frame.REGISTER -> {
+                    checkState(State.READY, opcode);
+                    service.getEvents().subscribe(subscriber, Wire.readStringList(body));
+                    responses.writeFrame(streamId, Frame.READY, _ -> {});
+                }
+                default -> throw CqlException.protocol("Opcode " + opcode + " is not a request");
+            }
+        } catch (MalformedDataException exception) {
+            responses.writeError(streamId, CqlException.malformed(exception));
+        } catch (CqlException error) {
+            responses.writeError(streamId, error);
+        }
+    }
+
+    private ByteReader unwrapBody(int flags, ByteReader frameBody) {
+        ByteReader body = frameBody;
+        if ((flags & Frame.COMPRESSED_FLAG) != 0) {
+            if (!responses.isCompressing()) {
+                throw CqlException.protocol("The frame is compressed, but STARTUP chose no compression");
+            }
+            CqlSettings settings = shard.getSettings();
+            body = Lz4Bodies.decompress(
+                    body, isReady() ? settings.maxRequestBytes() : settings.maxUnauthenticatedBytes());
+        }
+        if ((flags & Frame.CUSTOM_PAYLOAD_FLAG) != 0) {
+            // Payloads address server plug-ins, and like a Cassandra without any, Tutti skips them.
+            for (int count = body.readUnsignedShort(); count > 0; count--) {
+                Wire.readString(body);
+                Wire.readBytes(body);
+            }
+        }
+        return body;
+    }
+
+    private void checkState(State expected, int opcode) {
+        if (state != expected) {
+            throw CqlException.protocol("Unexpected opcode " + opcode + " in connection state " + state);
+        }
+    }
+
+    private static void writeSupported(ByteWriter output) {
+        Map<String, String> options = Map.of(
+                CQL_VERSION_OPTION, SystemTables.CQL_VERSION, COMPRESSION_OPTION, LZ4, "PROTOCOL_VERSIONS", "4/v4");
+        output.writeShort(options.size());
+        options.forEach((name, value) -> {
+            Wire.writeString(output, name);
+            Wire.writeStringList(output, List.of(value));
+        });
+    }
+
+    private void handleStartup(int streamId, Map<String, String> options) {
+        checkState(State.STARTUP, Frame.STARTUP);
+        String cqlVersion = options.get(CQL_VERSION_OPTION);
+        if (cqlVersion == null || !cqlVersion.matches("[3-9]\\..*")) {
+            throw CqlException.protocol("STARTUP needs a CQL_VERSION of at least 3.0.0, not " + cqlVersion);
+        }
+        String compression = options.get(COMPRESSION_OPTION);
+        if (compression != null) {
+            if (!compression.equalsIgnoreCase(LZ4)) {
+                throw CqlException.protocol("Unknown compression algorithm " + compression + "; use " + LZ4);
+            }
+            responses.enableCompression();
+        }
+        statements = new StatementHandler(service, session, options.getOrDefault("DRIVER_NAME", ""));
+        if (service.getAuthenticator().isLoginRequired()) {
+            state = State.LOGIN;
+            // Drivers choose their SASL mechanism by this name.
+            responses.writeFrame(
+                    streamId,
+                    Frame.AUTHENTICATE,
+                    output -> Wire.writeString(output, "org.apache.cassandra.auth.PasswordAuthenticator"));
+        } else {
+            state = State.READY;
+            responses.writeFrame(streamId, Frame.READY, _ -> {});
+        }
+    }
+
+    /** Checks a SASL PLAIN token: authorization id, role name and password, separated by zero bytes. */
+    private void handleLogin(int streamId, byte @Nullable [] token) {
+        checkState(State.LOGIN, Frame.AUTH_RESPONSE);
+        loginAttemptCount++;
+        String[] fields = token == null ? new String[0] : new String(token, UTF_8).split("\0", -1);
+        if (fields.length != 3) {
+            refuseLogin(streamId, ErrorCode.BAD_CREDENTIALS, "The token must hold a role name and a password");
+            return;
+        }
+        String roleName = fields[1];
+        state = State.CHECKING_PASSWORD;
+        String hash = Credentials.of(shard.getCluster().getMetadata().getRole(roleName))
+                .findLoginHash();
+        shard.getLoop()
+                .requireSuccess(service.getAuthenticator()
+                        .checkPassword(roleName, fields[2], hash)
+                        .exceptionally(_ -> null)
+                        .thenAcceptAsync(result -> finishLogin(streamId, roleName, result), shard.getLoop()));
+    }
+
+    /** Answers a login; result is null if the password could not be checked. */
+    private void finishLogin(int streamId, String roleName, Authenticator.@Nullable LoginResult result) {
+        switch (result) {
+            case null -> refuseLogin(streamId, ErrorCode.OVERLOADED, "Too many logins are being checked");
+            case REJECTED -> {
+                LOGGER.debug("Refused a login from {}", channel.getRemoteAddress());
+                refuseLogin(streamId, ErrorCode.BAD_CREDENTIALS, "The role name or the password is incorrect");
+            }
+            case ACCEPTED, ACCEPTED_AS_ADMINISTRATOR -> {
+                if (result == Authenticator.LoginResult.ACCEPTED) {
+                    session.restrictToRole(roleName);
+                }
+                state = State.READY;
+                responses.writeFrame(streamId, Frame.AUTH_SUCCESS, output -> Wire.writeBytes(output, null));
+            }
+        }
+    }
+
+    private void refuseLogin(int streamId, ErrorCode code, String message) {
+        state = State.LOGIN;
+        handleRefusal(streamId, new CqlException(code, message), loginAttemptCount >= MAX_LOGIN_ATTEMPT_COUNT);
+    }
+}

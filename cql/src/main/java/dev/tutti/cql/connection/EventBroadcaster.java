@@ -1,0 +1,149 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.ResponseWriter;
+import dev.tutti.cql.protocol.SchemaEvent;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.system.NodeRows;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns changes of metadata and liveness into the events for which connections have registered. Subscriptions are
+ * thread-safe; changes arrive on the control loop.
+ */
+final class EventBroadcaster {
+    /** A connection's output, which may be written only on loop. */
+    record Subscriber(EventLoop loop, ResponseWriter responses) {}
+
+    private enum EventType {
+        TOPOLOGY_CHANGE,
+        STATUS_CHANGE,
+        SCHEMA_CHANGE
+    }
+
+    private final int clientPort;
+    private final Map<Subscriber, Set<EventType>> typesBySubscriber = new ConcurrentHashMap<>();
+    private ClusterMetadata metadata;
+
+    EventBroadcaster(ClusterMetadata metadata, int clientPort) {
+        this.metadata = metadata;
+        this.clientPort = clientPort;
+    }
+
+    void subscribe(Subscriber subscriber, List<String> typeNames) {
+        Set<EventType> types = EnumSet.noneOf(EventType.class);
+        types.addAll(typesBySubscriber.getOrDefault(subscriber, Set.of()));
+        for (String name : typeNames) {
+            try {
+                types.add(EventType.valueOf(name));
+            } catch (IllegalArgumentException _) {
+                throw CqlException.protocol("Unknown event type " + name);
+            }
+        }
+        typesBySubscriber.put(subscriber, types);
+    }
+
+    void unsubscribe(Subscriber subscriber) {
+        typesBySubscriber.remove(subscriber);
+    }
+
+    void handleStatusChange(int nodeId, NodeStatus status) {
+        NodeInfo node = metadata.getNode(nodeId);
+        if (node != null && NodeRows.isAdvertised(node) && status != NodeStatus.STARTING) {
+            broadcastNodeEvent(EventType.STATUS_CHANGE, status == NodeStatus.SERVING ? "UP" : "DOWN", node);
+        }
+    }
+
+    void handleMetadataChange(ClusterMetadata next) {
+        ClusterMetadata previous = metadata;
+        metadata = next;
+        broadcastAddedNodes(next, previous, "REMOVED_NODE");
+        broadcastAddedNodes(previous, next, "NEW_NODE");
+        if (Catalog.getSchemaEpoch(previous) != Catalog.getSchemaEpoch(next)) {
+            broadcastSchemaChanges(listSchemaObjects(previous), listSchemaObjects(next));
+        }
+    }
+
+    /** Announces the nodes that are advertised in second, but not or under another address in first. */
+    private void broadcastAddedNodes(ClusterMetadata first, ClusterMetadata second, String change) {
+        for (NodeInfo node : second.getNodes()) {
+            NodeInfo other = first.getNode(node.id());
+            boolean isInFirst = other != null
+                    && NodeRows.isAdvertised(other)
+                    && other.address().equals(node.address());
+            if (NodeRows.isAdvertised(node) && !isInFirst) {
+                broadcastNodeEvent(EventType.TOPOLOGY_CHANGE, change, node);
+            }
+        }
+    }
+
+    private record SchemaObject(
+            String keyspaceName, @Nullable String tableName) {}
+
+    /** Maps each keyspace and table to a value that differs whenever its definition does. */
+    private static Map<SchemaObject, Object> listSchemaObjects(ClusterMetadata metadata) {
+        var objects = new LinkedHashMap<SchemaObject, Object>();
+        for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+            objects.put(new SchemaObject(keyspace.name(), null), keyspace.replication());
+            for (TableMetadata table : metadata.getTables(keyspace.id())) {
+                objects.put(
+                        new SchemaObject(keyspace.name(), table.name()),
+                        List.of(table.uuid(), table.columns(), table.options()));
+            }
+        }
+        return objects;
+    }
+
+    private void broadcastSchemaChanges(Map<SchemaObject, Object> previous, Map<SchemaObject, Object> next) {
+        next.forEach((object, definition) -> {
+            Object previousDefinition = previous.remove(object);
+            if (!definition.equals(previousDefinition)) {
+                broadcastSchemaEvent(
+                        previousDefinition == null ? SchemaEvent.Type.CREATED : SchemaEvent.Type.UPDATED, object);
+            }
+        });
+        List.copyOf(previous.keySet())
+                .reversed()
+                .forEach(object -> broadcastSchemaEvent(SchemaEvent.Type.DROPPED, object));
+    }
+
+    private void broadcastSchemaEvent(SchemaEvent.Type type, SchemaObject object) {
+        broadcast(EventType.SCHEMA_CHANGE, new SchemaEvent(type, object.keyspaceName(), object.tableName())::writeTo);
+    }
+
+    private void broadcastNodeEvent(EventType type, String change, NodeInfo node) {
+        broadcast(type, output -> {
+            Wire.writeString(output, change);
+            Wire.writeInet(output, NodeRows.getAddress(node), clientPort);
+        });
+    }
+
+    private void broadcast(EventType type, Consumer<ByteWriter> detailsWriter) {
+        typesBySubscriber.forEach((subscriber, types) -> {
+            if (types.contains(type)) {
+                subscriber
+                        .loop()
+                        .execute(() -> subscriber.responses().writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
+                            Wire.writeString(output, type.name());
+                            detailsWriter.accept(output);
+                        }));
+            }
+        });
+    }
+}

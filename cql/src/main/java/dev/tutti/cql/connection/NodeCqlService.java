@@ -1,0 +1,77 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.Authenticator;
+import dev.tutti.cql.ClientChannel;
+import dev.tutti.cql.CqlConnection;
+import dev.tutti.cql.CqlService;
+import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.RequestObserver;
+import dev.tutti.cql.execution.Shard;
+import dev.tutti.cql.statement.StatementCache;
+import dev.tutti.cql.statement.StatementCompiler;
+import dev.tutti.cql.system.SystemTables;
+import dev.tutti.replication.request.DataService;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Wires the parts of the CQL front end. Thread-safe. */
+public final class NodeCqlService implements CqlService {
+    private final Authenticator authenticator;
+    private final List<Shard> shards;
+    private final StatementCache statements;
+    private final EventBroadcaster events;
+    private volatile boolean isDraining;
+
+    /** See {@link CqlService#create}. */
+    public NodeCqlService(
+            CqlSettings settings,
+            ClusterService cluster,
+            List<? extends EventLoop> shardLoops,
+            List<? extends DataService> dataServices,
+            Authenticator authenticator,
+            RequestObserver observer) {
+        this.authenticator = authenticator;
+        shards = IntStream.range(0, shardLoops.size())
+                .mapToObj(index ->
+                        new Shard(index, shardLoops.get(index), dataServices.get(index), cluster, settings, observer))
+                .toList();
+        var compiler = new StatementCompiler(new SystemTables(cluster, settings.clientPort()), authenticator);
+        statements = new StatementCache(compiler, settings.statementCacheBytes());
+        events = new EventBroadcaster(cluster.getMetadata(), settings.clientPort());
+        cluster.addMetadataListener(events::handleMetadataChange);
+        cluster.addStatusListener(events::handleStatusChange);
+    }
+
+    @Override
+    public CqlConnection openConnection(int shardIndex, ClientChannel channel) {
+        return new ClientConnection(this, shards.get(shardIndex), channel);
+    }
+
+    @Override
+    public void startDraining() {
+        isDraining = true;
+    }
+
+    @Override
+    public int getInFlightCount() {
+        return shards.stream().mapToInt(Shard::getInFlightCount).sum();
+    }
+
+    boolean isDraining() {
+        return isDraining;
+    }
+
+    Authenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    StatementCache getStatements() {
+        return statements;
+    }
+
+    EventBroadcaster getEvents() {
+        return events;
+    }
+}

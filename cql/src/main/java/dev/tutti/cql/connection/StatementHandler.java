@@ -1,0 +1,174 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.ResultKind;
+import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.QueryOptions;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.statement.BoundStatement;
+import dev.tutti.cql.statement.CompiledStatement;
+import dev.tutti.cql.statement.StatementCache;
+import dev.tutti.cql.statement.StatementId;
+import dev.tutti.cql.write.BatchPlan;
+import dev.tutti.cql.write.ModificationPlan;
+import dev.tutti.cql.write.WriteExecution;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves one connection's QUERY, PREPARE, EXECUTE and BATCH requests. Confined to its loop.
+ *
+ * <p>Protocol v4 cannot announce that a prepared statement's result columns have changed, so they are versioned in its
+ * id. A client with an outdated version gets the columns with every result. Drivers insist that preparing again yields
+ * the same id, so an outdated id that was reported as unprepared is handed out again. gocql is the exception on both
+ * counts: it ignores the columns in a result but accepts a new id, so it is told to prepare again.
+ */
+final class StatementHandler {
+    private static final int MAX_UNPREPARED_ID_COUNT = 1_000;
+    private static final int LOGGED_BATCH = 0;
+    private static final int UNLOGGED_BATCH = 1;
+    private static final int COUNTER_BATCH = 2;
+    private static final int TEXT_ENTRY = 0;
+    private static final int PREPARED_ENTRY = 1;
+
+    private final NodeCqlService service;
+    private final StatementCache statements;
+    private final Session session;
+    private final boolean ignoresResultColumns;
+    private final LinkedHashMap<UUID, StatementId> unpreparedIds = new LinkedHashMap<>();
+
+    StatementHandler(NodeCqlService service, Session session, String driverName) {
+        this.service = service;
+        this.session = session;
+        statements = service.getStatements();
+        ignoresResultColumns = driverName.toLowerCase(Locale.ROOT).contains("gocql");
+    }
+
+    /** Answers the request, now or later, whatever its body holds. */
+    void handle(int flags, int streamId, int opcode, ByteReader body) {
+        var request = new Request(session, streamId);
+        try {
+            request.admit(body.remaining());
+            if ((flags & Frame.TRACING_FLAG) != 0) {
+                request.addWarning("Tutti does not support tracing");
+            }
+            switch (opcode) {
+                case Frame.EXECUTE -> handleExecute(request, body);
+                case Frame.QUERY -> handleQuery(request, body);
+                case Frame.PREPARE -> handlePrepare(request, body);
+                default -> handleBatch(request, body);
+            }
+        } catch (MalformedDataException exception) {
+            request.fail(CqlException.malformed(exception));
+        } catch (RuntimeException exception) {
+            request.fail(exception);
+        }
+    }
+
+    private void handleExecute(Request request, ByteReader body) {
+        StatementId id = StatementId.read(body);
+        CompiledStatement statement = requirePrepared(id);
+        QueryOptions options = QueryOptions.read(body);
+        request.setOptions(options, id.resultVersion() == statement.id().resultVersion());
+        execute(request, statement.plan(), statement.bind(options.values(), options.valueNames()));
+    }
+
+    private void handleQuery(Request request, ByteReader body) {
+        String text = Wire.readLongString(body);
+        QueryOptions options = QueryOptions.read(body);
+        request.setOptions(options, true);
+        BoundStatement bound =
+                statements.bindSimple(text, session.getKeyspaceName(), options.values(), options.valueNames());
+        execute(request, bound.plan(), bound.values());
+    }
+
+    private void execute(Request request, Plan plan, byte[] @Nullable [] values) {
+        begin(request, plan.getKind(), plan.getDescription());
+        request.setValues(values);
+        plan.execute(request);
+    }
+
+    private void begin(Request request, RequestKind kind, String description) {
+        request.describe(kind, description);
+        if (kind != RequestKind.OTHER && service.isDraining()) {
+            throw new CqlException(ErrorCode.IS_BOOTSTRAPPING, "The node is draining; nothing was executed");
+        }
+    }
+
+    private void handlePrepare(Request request, ByteReader body) {
+        CompiledStatement statement = statements.prepare(Wire.readLongString(body), session.getKeyspaceName());
+        StatementId id = unpreparedIds.getOrDefault(statement.id().key(), statement.id());
+        statement.writePrepared(request.beginResult(ResultKind.PREPARED), id);
+        request.complete();
+    }
+
+    private CompiledStatement requirePrepared(StatementId id) {
+        CompiledStatement statement = statements.findPrepared(id.key());
+        if (statement != null && (!ignoresResultColumns || statement.id().equals(id))) {
+            return statement;
+        }
+        if (!ignoresResultColumns) {
+            unpreparedIds.putLast(id.key(), id);
+            if (unpreparedIds.size() > MAX_UNPREPARED_ID_COUNT) {
+                unpreparedIds.pollFirstEntry();
+            }
+        }
+        throw CqlException.unprepared(id.toBytes());
+    }
+
+    private void handleBatch(Request request, ByteReader body) {
+        begin(request, RequestKind.WRITE, BatchPlan.DESCRIPTION);
+        Failures.WriteType writeType = switch (body.readUnsignedByte()) {
+            case LOGGED_BATCH -> Failures.WriteType.BATCH;
+            case UNLOGGED_BATCH -> Failures.WriteType.UNLOGGED_BATCH;
+            case COUNTER_BATCH -> throw CqlException.unsupported("counter batches");
+            default -> throw CqlException.protocol("Unknown batch type");
+        };
+        int entryCount = body.readUnsignedShort();
+        BatchPlan.checkStatementCount(entryCount);
+        var entries = new ArrayList<BoundStatement>();
+        while (entries.size() < entryCount) {
+            entries.add(readBatchEntry(body));
+        }
+        request.setOptions(QueryOptions.read(body), false);
+        var write = new WriteExecution(request, writeType);
+        long timestamp = write.getDefaultTimestamp();
+        for (BoundStatement entry : entries) {
+            if (!(entry.plan() instanceof ModificationPlan modification)) {
+                throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
+            }
+            request.setValues(entry.values());
+            modification.addMutations(request, timestamp, write);
+        }
+        write.start();
+    }
+
+    private BoundStatement readBatchEntry(ByteReader body) {
+        return switch (body.readUnsignedByte()) {
+            case TEXT_ENTRY ->
+                statements.bindSimple(
+                        Wire.readLongString(body),
+                        session.getKeyspaceName(),
+                        QueryOptions.readValues(body, null),
+                        List.of());
+            case PREPARED_ENTRY -> {
+                CompiledStatement statement = requirePrepared(StatementId.read(body));
+                yield new BoundStatement(
+                        statement.plan(), statement.bind(QueryOptions.readValues(body, null), List.of()));
+            }
+            default -> throw CqlException.protocol("Unknown kind of batch entry");
+        };
+    }
+}

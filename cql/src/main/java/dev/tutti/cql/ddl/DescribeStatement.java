@@ -1,0 +1,151 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cql.execution.ColumnSpec;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.parser.CqlLexer;
+import dev.tutti.cql.parser.CqlParser.DescribeContext;
+import dev.tutti.cql.parser.CqlParser.TableNameContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.term.Compilation;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Compiles DESCRIBE into the rows that cqlsh prints. */
+public final class DescribeStatement {
+    private static final List<String> NAME_COLUMNS = List.of("keyspace_name", "type", "name");
+    private static final List<String> DEFINITION_COLUMNS = List.of("keyspace_name", "type", "name", "create_statement");
+
+    private final Compilation compilation;
+    private final Catalog catalog;
+    private final DescribeContext statement;
+
+    public DescribeStatement(Compilation compilation, DescribeContext statement) {
+        this.compilation = compilation;
+        this.statement = statement;
+        catalog = compilation.getCatalog();
+    }
+
+    public Plan compile() {
+        if (statement.subject == null) {
+            return createPlan(DEFINITION_COLUMNS, describeNamedObject(statement.tableName()));
+        }
+        return switch (statement.subject.getType()) {
+            case CqlLexer.CLUSTER ->
+                createPlan(
+                        List.of("cluster", "partitioner", "snitch"),
+                        Stream.of(List.of(catalog.getClusterName(), "Murmur3Partitioner", "RackAwarePlacement")));
+            case CqlLexer.KEYSPACES ->
+                createPlan(
+                        NAME_COLUMNS,
+                        catalog.getKeyspaceNames().stream()
+                                .map(Syntax::formatName)
+                                .map(name -> List.of(name, "keyspace", name)));
+            case CqlLexer.TABLES -> createPlan(NAME_COLUMNS, listTables());
+            case CqlLexer.TYPES, CqlLexer.FUNCTIONS, CqlLexer.AGGREGATES -> createPlan(NAME_COLUMNS, Stream.of());
+            case CqlLexer.SCHEMA ->
+                createPlan(
+                        DEFINITION_COLUMNS,
+                        catalog.getKeyspaceNames().stream()
+                                .filter(name -> statement.FULL() != null || !catalog.isSystemKeyspace(name))
+                                .flatMap(this::describeKeyspace));
+            case CqlLexer.KEYSPACE ->
+                createPlan(
+                        DEFINITION_COLUMNS, describeKeyspace(compilation.resolveKeyspaceName(statement.identifier())));
+            case CqlLexer.TABLE ->
+                createPlan(
+                        DEFINITION_COLUMNS, Stream.of(describeTable(compilation.requireTable(statement.tableName()))));
+            default -> throw CqlException.unsupported("indexes, views, user-defined types or functions");
+        };
+    }
+
+    private static Plan createPlan(List<String> columnNames, Stream<List<String>> textRows) {
+        List<ColumnSpec> columns = columnNames.stream()
+                .map(name -> new ColumnSpec("system", "describe", name, NativeType.TEXT))
+                .toList();
+        List<List<byte[]>> rows =
+                textRows.map(row -> row.stream().map(Values::ofText).toList()).toList();
+        return request -> request.completeWithRows(columns, rows);
+    }
+
+    private Stream<List<String>> listTables() {
+        String keyspaceName = compilation.findSessionKeyspaceName();
+        return (keyspaceName == null ? catalog.getKeyspaceNames() : List.of(keyspaceName))
+                .stream()
+                        .flatMap(name -> catalog.getTables(name).stream())
+                        .map(table -> describeTable(table).subList(0, NAME_COLUMNS.size()));
+    }
+
+    private Stream<List<String>> describeNamedObject(TableNameContext name) {
+        String objectName = Syntax.getName(name.name);
+        return name.keyspace == null && catalog.getKeyspaceNames().contains(objectName)
+                ? describeKeyspace(objectName)
+                : Stream.of(describeTable(compilation.requireTable(name)));
+    }
+
+    private Stream<List<String>> describeKeyspace(String keyspaceName) {
+        catalog.checkKeyspaceExists(keyspaceName);
+        String name = Syntax.formatName(keyspaceName);
+        String replication = catalog.getReplication(keyspaceName).entrySet().stream()
+                .map(option -> Syntax.formatString(option.getKey()) + ": "
+                        + Syntax.formatString(option.getValue().replace(Catalog.STRATEGY_PACKAGE, "")))
+                .collect(Collectors.joining(", ", "{", "}"));
+        String definition =
+                "CREATE KEYSPACE " + name + " WITH replication = " + replication + "  AND durable_writes = true;";
+        List<Table> tables = statement.ONLY() == null ? catalog.getTables(keyspaceName) : List.of();
+        return Stream.concat(
+                Stream.of(List.of(name, "keyspace", name, definition)),
+                tables.stream().map(DescribeStatement::describeTable));
+    }
+
+    private static List<String> describeTable(Table table) {
+        boolean hasSimpleKey =
+                table.getPartitionKey().size() == 1 && table.getClustering().isEmpty();
+        var elements = new StringJoiner(",\n    ", "CREATE TABLE " + table + " (\n    ", "\n) WITH ");
+        for (Column column : table.getColumns()) {
+            boolean isSimpleKey = hasSimpleKey && column.kind() == ColumnKind.PARTITION_KEY;
+            elements.add(column + " " + column.type() + (column.isStatic() ? " static" : "")
+                    + (isSimpleKey ? " PRIMARY KEY" : ""));
+        }
+        if (!hasSimpleKey) {
+            elements.add(formatPrimaryKey(table));
+        }
+        return List.of(
+                Syntax.formatName(table.getKeyspaceName()),
+                "table",
+                Syntax.formatName(table.getName()),
+                elements + formatOptions(table));
+    }
+
+    private static String formatPrimaryKey(Table table) {
+        String partitionKey =
+                table.getPartitionKey().stream().map(Column::toString).collect(Collectors.joining(", "));
+        var key = new StringJoiner(", ", "PRIMARY KEY (", ")");
+        key.add(table.getPartitionKey().size() == 1 ? partitionKey : "(" + partitionKey + ")");
+        table.getClustering().forEach(column -> key.add(column.toString()));
+        return key.toString();
+    }
+
+    private static String formatOptions(Table table) {
+        var clause = new StringJoiner("\n    AND ", "", ";");
+        if (!table.getClustering().isEmpty()) {
+            clause.add(table.getClustering().stream()
+                    .map(column -> column + (column.isDescending() ? " DESC" : " ASC"))
+                    .collect(Collectors.joining(", ", "CLUSTERING ORDER BY (", ")")));
+        }
+        TableOptions options = table.getMetadata().options();
+        return clause.add("comment = " + Syntax.formatString(options.comment()))
+                .add("default_time_to_live = " + options.defaultTtlSeconds())
+                .add("gc_grace_seconds = " + options.gcGraceSeconds())
+                .toString();
+    }
+}

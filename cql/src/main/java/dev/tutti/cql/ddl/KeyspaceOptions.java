@@ -1,0 +1,57 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cql.parser.CqlParser.PropertyContext;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Catalog;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Parses the WITH clause of CREATE and ALTER KEYSPACE. */
+final class KeyspaceOptions {
+    private static final String FACTOR_OPTION = "replication_factor";
+
+    private KeyspaceOptions() {}
+
+    /** Returns the replication option, or null if there is none. */
+    static @Nullable Replication parse(List<PropertyContext> clause, String dataCenter) {
+        var properties = new Properties(clause, List.of("replication", "durable_writes"));
+        if (Boolean.FALSE.equals(properties.findBoolean("durable_writes"))) {
+            throw CqlException.unsupported("durable_writes = false");
+        }
+        Map<String, String> options = properties.findMap("replication");
+        if (options == null) {
+            return null;
+        }
+        String className = String.valueOf(options.remove("class"));
+        String factor = options.remove(FACTOR_OPTION);
+        Replication.Strategy strategy = switch (className.replace(Catalog.STRATEGY_PACKAGE, "")) {
+            case "SimpleStrategy" -> Replication.Strategy.SIMPLE;
+            case "NetworkTopologyStrategy" -> Replication.Strategy.NETWORK_TOPOLOGY;
+            default ->
+                throw CqlException.configuration(
+                        "The replication class must be NetworkTopologyStrategy or SimpleStrategy, not " + className);
+        };
+        if (strategy == Replication.Strategy.NETWORK_TOPOLOGY) {
+            if (options.size() > 1) {
+                throw CqlException.unsupported("a second data center: " + options.keySet());
+            }
+            factor = options.containsKey(dataCenter) ? options.remove(dataCenter) : factor;
+        }
+        if (!options.isEmpty()) {
+            throw CqlException.configuration("Unrecognized options " + options.keySet() + " of " + className
+                    + "; this cluster's data center is " + dataCenter);
+        }
+        return new Replication(strategy, factor == null ? 1 : parseFactor(factor));
+    }
+
+    private static int parseFactor(String text) {
+        int factor = text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
+        if (factor < 1 || factor > Replication.MAX_FACTOR) {
+            throw CqlException.configuration(
+                    "The replication factor must be between 1 and " + Replication.MAX_FACTOR + ", not " + text);
+        }
+        return factor;
+    }
+}

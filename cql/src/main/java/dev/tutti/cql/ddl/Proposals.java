@@ -1,0 +1,66 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.replication.request.RequestFailure;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Submits changes to the cluster's metadata log on behalf of a request. */
+final class Proposals {
+    private Proposals() {}
+
+    /**
+     * Proposes change. If it is decided, onDecided continues on the request's loop; otherwise the request is answered.
+     *
+     * @param ignoredReason the rejection that IF [NOT] EXISTS turns into success, or null
+     */
+    static void propose(
+            Request request,
+            MetadataChange change,
+            @Nullable Reason ignoredReason,
+            Consumer<ClusterMetadata> onDecided) {
+        CompletableFuture<Optional<ClusterMetadata>> outcome = request.getShard()
+                .getCluster()
+                .propose(change)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> {
+                    if (!(Futures.unwrap(failure) instanceof ChangeFailedException rejection)) {
+                        return CompletableFuture.failedFuture(failure);
+                    }
+                    return rejection.getReason() == ignoredReason
+                            ? CompletableFuture.completedFuture(Optional.empty())
+                            : CompletableFuture.failedFuture(toError(request, change, rejection));
+                });
+        request.continueAfter(outcome, metadata -> metadata.ifPresentOrElse(onDecided, request::completeWithVoid));
+    }
+
+    private static CqlException toError(Request request, MetadataChange change, ChangeFailedException rejection) {
+        String message = String.valueOf(rejection.getMessage());
+        return switch (rejection.getReason()) {
+            case ALREADY_EXISTS ->
+                switch (change) {
+                    case SchemaChange.CreateKeyspace create -> CqlException.alreadyExists(create.keyspace(), "");
+                    case SchemaChange.CreateTable create ->
+                        CqlException.alreadyExists(create.keyspace(), create.table());
+                    default -> CqlException.invalid(message);
+                };
+            case NOT_FOUND, INVALID, UNSAFE -> CqlException.invalid(message);
+            case UNAVAILABLE -> toWriteError(request, new RequestFailure.Unavailable(1, 0, message));
+            case OUTCOME_UNKNOWN -> toWriteError(request, new RequestFailure.TimedOut(1, 0, message));
+        };
+    }
+
+    private static CqlException toWriteError(Request request, RequestFailure failure) {
+        return Failures.toWriteError(request, failure, Failures.WriteType.SIMPLE);
+    }
+}

@@ -1,0 +1,169 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.RoleChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Role;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.Authenticator;
+import dev.tutti.cql.execution.ColumnSpec;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.parser.CqlParser.AlterRoleContext;
+import dev.tutti.cql.parser.CqlParser.CreateRoleContext;
+import dev.tutti.cql.parser.CqlParser.DropRoleContext;
+import dev.tutti.cql.parser.CqlParser.ListRolesContext;
+import dev.tutti.cql.parser.CqlParser.PropertyContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles CREATE, ALTER, DROP and LIST of roles. Only superusers manage roles, but a role may change its password. */
+public final class RoleStatements {
+    static final String AUTH_KEYSPACE = "system_auth";
+
+    private static final int MAX_NAME_LENGTH = 256;
+    private static final List<ColumnSpec> ROLE_COLUMNS = List.of(
+            new ColumnSpec(AUTH_KEYSPACE, "roles", "role", NativeType.TEXT),
+            new ColumnSpec(AUTH_KEYSPACE, "roles", "super", NativeType.BOOLEAN),
+            new ColumnSpec(AUTH_KEYSPACE, "roles", "login", NativeType.BOOLEAN));
+
+    private final Authenticator authenticator;
+
+    /** A role's WITH clause; an option is null if the clause lacks it. */
+    private record Options(
+            @Nullable String password,
+            @Nullable Boolean canLogIn,
+            @Nullable Boolean isSuperuser) {
+        static Options parse(List<PropertyContext> clause) {
+            var properties = new Properties(clause, List.of("password", "login", "superuser"));
+            String password = properties.findText("password");
+            if (password != null && password.isEmpty()) {
+                throw CqlException.invalid("The password must not be empty");
+            }
+            return new Options(password, properties.findBoolean("login"), properties.findBoolean("superuser"));
+        }
+
+        Credentials applyTo(Credentials current, Optional<String> newHash) {
+            return new Credentials(
+                    newHash.orElse(current.passwordHash()), Objects.requireNonNullElse(canLogIn, current.canLogIn()));
+        }
+    }
+
+    public RoleStatements(Authenticator authenticator) {
+        this.authenticator = authenticator;
+    }
+
+    public Plan compileCreate(CreateRoleContext statement) {
+        String name = Syntax.getRoleName(statement.roleName());
+        if (name.isEmpty() || name.length() > MAX_NAME_LENGTH) {
+            throw CqlException.invalid("A role name must have 1 to " + MAX_NAME_LENGTH + " characters");
+        }
+        Options options = Options.parse(statement.property());
+        Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
+        return request -> {
+            checkSuperuser(request, "create roles");
+            request.continueAfter(hashPassword(options), hash -> {
+                String stored = options.applyTo(Credentials.NONE, hash).encode();
+                var change = new RoleChange.CreateRole(name, stored, Boolean.TRUE.equals(options.isSuperuser()));
+                propose(request, change, ignoredReason);
+            });
+        };
+    }
+
+    public Plan compileAlter(AlterRoleContext statement) {
+        String name = Syntax.getRoleName(statement.roleName());
+        Options options = Options.parse(statement.property());
+        Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
+        return request -> {
+            boolean isOwnRole = name.equals(request.getSession().getRoleName());
+            if (isOwnRole && options.isSuperuser() != null) {
+                throw CqlException.unauthorized("A role cannot change its own superuser status");
+            }
+            if (!isOwnRole || options.canLogIn() != null) {
+                checkSuperuser(request, "alter roles");
+            }
+            request.continueAfter(hashPassword(options), hash -> {
+                Credentials current = Credentials.of(
+                        request.getShard().getCluster().getMetadata().getRole(name));
+                boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
+                String stored =
+                        keepsCredentials ? null : options.applyTo(current, hash).encode();
+                propose(request, new RoleChange.AlterRole(name, stored, options.isSuperuser()), ignoredReason);
+            });
+        };
+    }
+
+    public Plan compileDrop(DropRoleContext statement) {
+        String name = Syntax.getRoleName(statement.roleName());
+        Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
+        return request -> {
+            checkSuperuser(request, "drop roles");
+            if (name.equals(request.getSession().getRoleName())) {
+                throw CqlException.invalid("Cannot drop the role that is logged in: " + name);
+            }
+            propose(request, new RoleChange.DropRole(name), ignoredReason);
+        };
+    }
+
+    public Plan compileList(ListRolesContext statement) {
+        String name = statement.roleName() == null ? null : Syntax.getRoleName(statement.roleName());
+        return request -> request.completeWithRows(
+                ROLE_COLUMNS,
+                selectVisibleRoles(request, name)
+                        .map(role -> List.of(
+                                Values.ofText(role.name()),
+                                Values.ofBoolean(role.isSuperuser()),
+                                Values.ofBoolean(Credentials.of(role).canLogIn())))
+                        .toList());
+    }
+
+    /** Returns the named role, or without a name all that the client may see, in ascending order of name. */
+    static Stream<Role> selectVisibleRoles(Request request, @Nullable String name) {
+        Session session = request.getSession();
+        ClusterMetadata metadata = request.getShard().getCluster().getMetadata();
+        if (name != null && !name.equals(session.getRoleName())) {
+            checkSuperuser(request, "list other roles");
+            if (metadata.getRole(name) == null) {
+                throw CqlException.invalid("Role " + name + " does not exist");
+            }
+        }
+        String selectedName = name == null && !session.isSuperuser() ? session.getRoleName() : name;
+        return metadata.getRoles().stream()
+                .filter(role -> selectedName == null || role.name().equals(selectedName))
+                .sorted(Comparator.comparing(Role::name));
+    }
+
+    private CompletableFuture<Optional<String>> hashPassword(Options options) {
+        String password = options.password();
+        if (password == null) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return authenticator
+                .hashPassword(password)
+                .thenApply(Optional::of)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new CqlException(
+                        ErrorCode.OVERLOADED,
+                        "Cannot hash the password: " + Futures.unwrap(failure).getMessage())));
+    }
+
+    static void propose(Request request, RoleChange change, @Nullable Reason ignoredReason) {
+        Proposals.propose(request, change, ignoredReason, _ -> request.completeWithVoid());
+    }
+
+    static void checkSuperuser(Request request, String action) {
+        if (!request.getSession().isSuperuser()) {
+            throw CqlException.unauthorized("Only a superuser may " + action);
+        }
+    }
+}

@@ -1,0 +1,203 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.ResultKind;
+import dev.tutti.cql.parser.CqlParser.AddColumnsContext;
+import dev.tutti.cql.parser.CqlParser.AlterKeyspaceContext;
+import dev.tutti.cql.parser.CqlParser.AlterOptionsContext;
+import dev.tutti.cql.parser.CqlParser.AlterTableContext;
+import dev.tutti.cql.parser.CqlParser.AlterationContext;
+import dev.tutti.cql.parser.CqlParser.CreateKeyspaceContext;
+import dev.tutti.cql.parser.CqlParser.CreateTableContext;
+import dev.tutti.cql.parser.CqlParser.DropColumnsContext;
+import dev.tutti.cql.parser.CqlParser.DropKeyspaceContext;
+import dev.tutti.cql.parser.CqlParser.DropTableContext;
+import dev.tutti.cql.parser.CqlParser.IfExistsContext;
+import dev.tutti.cql.parser.CqlParser.IfNotExistsContext;
+import dev.tutti.cql.parser.CqlParser.TableNameContext;
+import dev.tutti.cql.parser.CqlParser.TableOptionContext;
+import dev.tutti.cql.parser.CqlParser.TruncateContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.SchemaEvent;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TableDefinition;
+import dev.tutti.cql.term.Compilation;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles the statements that change keyspaces and tables. Whether their objects exist is decided by the cluster. */
+public final class SchemaStatements {
+    private static final Pattern OBJECT_NAME = Pattern.compile("\\w{1,48}");
+
+    private final Compilation compilation;
+
+    public SchemaStatements(Compilation compilation) {
+        this.compilation = compilation;
+    }
+
+    public Plan compileCreateKeyspace(CreateKeyspaceContext statement) {
+        String name = checkName(Syntax.getName(statement.identifier()));
+        Replication replication = KeyspaceOptions.parse(
+                statement.property(), compilation.getCatalog().getDataCenter());
+        if (replication == null) {
+            throw CqlException.configuration("Missing mandatory option 'replication'");
+        }
+        return createPlan(
+                new SchemaChange.CreateKeyspace(name, replication),
+                new SchemaEvent(SchemaEvent.Type.CREATED, name, null),
+                getIgnoredReason(statement),
+                List.of());
+    }
+
+    public Plan compileAlterKeyspace(AlterKeyspaceContext statement) {
+        String name = Syntax.getName(statement.identifier());
+        Replication replication = KeyspaceOptions.parse(
+                statement.property(), compilation.getCatalog().getDataCenter());
+        if (replication == null) {
+            throw CqlException.unsupported("ALTER KEYSPACE without the option 'replication'");
+        }
+        return createPlan(
+                new SchemaChange.AlterKeyspace(name, replication),
+                new SchemaEvent(SchemaEvent.Type.UPDATED, name, null),
+                getIgnoredReason(statement),
+                List.of());
+    }
+
+    public Plan compileDropKeyspace(DropKeyspaceContext statement) {
+        String name = Syntax.getName(statement.identifier());
+        return createPlan(
+                new SchemaChange.DropKeyspace(name),
+                new SchemaEvent(SchemaEvent.Type.DROPPED, name, null),
+                getIgnoredReason(statement),
+                List.of());
+    }
+
+    public Plan compileCreateTable(CreateTableContext statement) {
+        SchemaEvent event = createTableEvent(SchemaEvent.Type.CREATED, statement.tableName());
+        String name = checkName(Syntax.getName(statement.tableName().name));
+        TableDefinition definition = TableDefinition.parse(statement);
+        TableOptionChanges options = TableOptionChanges.parse(statement.tableOption().stream()
+                .map(TableOptionContext::property)
+                .filter(Objects::nonNull)
+                .toList());
+        return createPlan(
+                new SchemaChange.CreateTable(
+                        event.keyspaceName(), name, definition.columns(), options.applyToDefaults()),
+                event,
+                getIgnoredReason(statement),
+                options.warnings());
+    }
+
+    public Plan compileAlterTable(AlterTableContext statement) {
+        SchemaEvent event = createTableEvent(SchemaEvent.Type.UPDATED, statement.tableName());
+        String keyspaceName = event.keyspaceName();
+        String name = Syntax.getName(statement.tableName().name);
+        List<String> warnings = List.of();
+        SchemaChange change = switch (statement.alteration()) {
+            case AddColumnsContext add ->
+                new SchemaChange.AddColumns(
+                        keyspaceName, name, parseAddedColumns(add, keyspaceName, name), add.ifNotExists() != null);
+            case DropColumnsContext drop
+            when drop.using() == null ->
+                new SchemaChange.DropColumns(
+                        keyspaceName,
+                        name,
+                        drop.identifier().stream().map(Syntax::getName).toList(),
+                        drop.ifExists() != null);
+            case DropColumnsContext _ -> throw CqlException.unsupported("ALTER TABLE DROP with USING TIMESTAMP");
+            case AlterOptionsContext alter -> {
+                TableOptionChanges options = TableOptionChanges.parse(alter.property());
+                warnings = options.warnings();
+                yield new SchemaChange.AlterTableOptions(
+                        keyspaceName, name, options.gcGraceSeconds(), options.defaultTtlSeconds(), options.comment());
+            }
+            case AlterationContext other ->
+                throw CqlException.unsupported("ALTER TABLE " + other.getStart().getText());
+        };
+        return createPlan(change, event, getIgnoredReason(statement), warnings);
+    }
+
+    private List<ColumnDefinition> parseAddedColumns(AddColumnsContext add, String keyspaceName, String tableName) {
+        List<ColumnDefinition> columns = add.columnDefinition().stream()
+                .map(TableDefinition::parseColumn)
+                .toList();
+        Table table = compilation.getCatalog().findTable(keyspaceName, tableName);
+        if (table != null) {
+            TableDefinition.checkStaticColumns(columns, !table.getClustering().isEmpty());
+            TableDefinition.checkColumnCount(table.getColumns().size() + columns.size());
+        }
+        return columns;
+    }
+
+    public Plan compileDropTable(DropTableContext statement) {
+        SchemaEvent event = createTableEvent(SchemaEvent.Type.DROPPED, statement.tableName());
+        return createPlan(
+                new SchemaChange.DropTable(event.keyspaceName(), Syntax.getName(statement.tableName().name)),
+                event,
+                getIgnoredReason(statement),
+                List.of());
+    }
+
+    public Plan compileTruncate(TruncateContext statement) {
+        Table table = compilation.requireTable(statement.tableName());
+        compilation.checkModifiable(table.getKeyspaceName());
+        var change = new SchemaChange.TruncateTable(table.getKeyspaceName(), table.getName());
+        return request -> {
+            request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
+            Proposals.propose(request, change, null, metadata -> {
+                CompletableFuture<Void> adoption = request.getShard()
+                        .getCluster()
+                        .waitUntilMajoritiesAdopt(table.getMetadata().keyspaceId(), metadata.getEpoch())
+                        .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new CqlException(
+                                ErrorCode.TRUNCATE_ERROR,
+                                "The table is truncated, but some replicas may not know yet: "
+                                        + Futures.unwrap(failure).getMessage())));
+                request.continueAfter(adoption, _ -> request.completeWithVoid());
+            });
+        };
+    }
+
+    private SchemaEvent createTableEvent(SchemaEvent.Type type, TableNameContext table) {
+        return new SchemaEvent(type, compilation.resolveKeyspaceName(table.keyspace), Syntax.getName(table.name));
+    }
+
+    /** Returns the rejection that the statement's IF EXISTS or IF NOT EXISTS ignores, or null if it has neither. */
+    static @Nullable Reason getIgnoredReason(ParserRuleContext statement) {
+        if (statement.getRuleContext(IfNotExistsContext.class, 0) != null) {
+            return Reason.ALREADY_EXISTS;
+        }
+        return statement.getRuleContext(IfExistsContext.class, 0) == null ? null : Reason.NOT_FOUND;
+    }
+
+    private static String checkName(String name) {
+        if (!OBJECT_NAME.matcher(name).matches()) {
+            throw CqlException.configuration("A name must have 1 to 48 letters, digits and underscores: " + name);
+        }
+        return name;
+    }
+
+    private Plan createPlan(
+            SchemaChange change, SchemaEvent event, @Nullable Reason ignoredReason, List<String> warnings) {
+        compilation.checkModifiable(event.keyspaceName());
+        return request -> {
+            request.getSession().checkRight(event.keyspaceName(), Right.ADMIN);
+            warnings.forEach(request::addWarning);
+            Proposals.propose(request, change, ignoredReason, _ -> {
+                event.writeTo(request.beginResult(ResultKind.SCHEMA_CHANGE));
+                request.complete();
+            });
+        };
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tutti.cql.ddl;
+
+import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cql.parser.CqlParser.PropertyContext;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Table;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The WITH clause of CREATE or ALTER TABLE; an option is null if the clause lacks it.
+ *
+ * @param warnings names the storage-tuning options that have no effect
+ */
+record TableOptionChanges(
+        @Nullable Integer gcGraceSeconds,
+        @Nullable Integer defaultTtlSeconds,
+        @Nullable String comment,
+        List<String> warnings) {
+    private static final int MAX_COMMENT_LENGTH = 10_000;
+
+    private static final List<String> TUNING_NAMES = List.of(
+            "additional_write_policy",
+            "allow_auto_snapshot",
+            "bloom_filter_fp_chance",
+            "caching",
+            "compaction",
+            "compression",
+            "crc_check_chance",
+            "dclocal_read_repair_chance",
+            "extensions",
+            "incremental_backups",
+            "max_index_interval",
+            "memtable",
+            "memtable_flush_period_in_ms",
+            "min_index_interval",
+            "read_repair",
+            "read_repair_chance",
+            "speculative_retry");
+    private static final List<String> KNOWN_NAMES = Stream.concat(
+                    Stream.of("gc_grace_seconds", "default_time_to_live", "comment", "cdc", "id"),
+                    TUNING_NAMES.stream())
+            .toList();
+
+    static TableOptionChanges parse(List<PropertyContext> clause) {
+        var properties = new Properties(clause, KNOWN_NAMES);
+        if (Boolean.TRUE.equals(properties.findBoolean("cdc"))) {
+            throw CqlException.unsupported("change data capture (cdc = true)");
+        }
+        if (properties.findText("id") != null) {
+            throw CqlException.unsupported("choosing a table's id");
+        }
+        String comment = properties.findText("comment");
+        if (comment != null && comment.length() > MAX_COMMENT_LENGTH) {
+            throw CqlException.limitExceeded("Comment length", comment.length(), MAX_COMMENT_LENGTH);
+        }
+        List<String> ignored =
+                properties.getNames().stream().filter(TUNING_NAMES::contains).toList();
+        return new TableOptionChanges(
+                findSeconds(properties, "gc_grace_seconds", Integer.MAX_VALUE),
+                findSeconds(properties, "default_time_to_live", Table.MAX_TTL_SECONDS),
+                comment,
+                ignored.isEmpty() ? List.of() : List.of("Tutti ignores the storage-tuning options " + ignored));
+    }
+
+    private static @Nullable Integer findSeconds(Properties properties, String name, int maxSeconds) {
+        Integer seconds = properties.findInteger(name);
+        if (seconds != null && (seconds < 0 || seconds > maxSeconds)) {
+            throw CqlException.configuration(name + " must be between 0 and " + maxSeconds + ", not " + seconds);
+        }
+        return seconds;
+    }
+
+    TableOptions applyToDefaults() {
+        TableOptions defaults = TableOptions.DEFAULT;
+        return new TableOptions(
+                Objects.requireNonNullElse(gcGraceSeconds, defaults.gcGraceSeconds()),
+                Objects.requireNonNullElse(defaultTtlSeconds, defaults.defaultTtlSeconds()),
+                Objects.requireNonNullElse(comment, defaults.comment()));
+    }
+}

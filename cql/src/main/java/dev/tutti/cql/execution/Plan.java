@@ -1,0 +1,27 @@
+package dev.tutti.cql.execution;
+
+import dev.tutti.cql.RequestObserver.RequestKind;
+
+/** A compiled statement. Immutable, and shared by all shards. */
+public interface Plan {
+    /**
+     * Starts the statement, which completes request now or later on its loop.
+     *
+     * @throws CqlException if the request is refused before anything was sent
+     */
+    void execute(Request request);
+
+    /** Returns the columns of the result, or {@link ResultMetadata#NONE} if they are not known in advance. */
+    default ResultMetadata getResultMetadata() {
+        return ResultMetadata.NONE;
+    }
+
+    default RequestKind getKind() {
+        return RequestKind.OTHER;
+    }
+
+    /** Returns the verb and table, without any value. */
+    default String getDescription() {
+        return Request.DEFAULT_DESCRIPTION;
+    }
+}

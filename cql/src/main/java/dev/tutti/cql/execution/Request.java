@@ -1,0 +1,200 @@
+package dev.tutti.cql.execution;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.QueryOptions;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.replication.request.ConsistencyLevel;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One statement request, from its admission to its single response. Confined to the shard's loop. */
+public final class Request {
+    static final String DEFAULT_DESCRIPTION = "statement";
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Request.class);
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long NOT_READ = Long.MIN_VALUE;
+
+    private final Session session;
+    private final Shard shard;
+    private final int streamId;
+    private final long startNanos;
+    private int chargedByteCount;
+    private RequestKind kind = RequestKind.OTHER;
+    private String description = DEFAULT_DESCRIPTION;
+    private QueryOptions options = QueryOptions.DEFAULT;
+    private byte[] @Nullable [] values = options.values();
+    private boolean mayOmitMetadata;
+    private List<String> warnings = List.of();
+    private long nowSeconds = NOT_READ;
+    private boolean isCompleted;
+
+    public Request(Session session, int streamId) {
+        this.session = session;
+        this.streamId = streamId;
+        shard = session.getShard();
+        startNanos = shard.getLoop().getClock().getMonotonicNanos();
+        session.addInFlightCount(1);
+    }
+
+    /** Throws Overloaded if the shard has too many requests in flight, or no room for byteCount more bytes. */
+    public void admit(int byteCount) {
+        int maxCount = shard.getSettings().maxInFlightRequestsPerShard();
+        if (shard.getInFlightCount() > maxCount) {
+            throw new CqlException(
+                    ErrorCode.OVERLOADED, "The shard has its limit of " + maxCount + " requests in flight");
+        }
+        if (!shard.getBudget().tryAcquire(byteCount)) {
+            throw shard.getBudget().createOverloadedError();
+        }
+        chargedByteCount += byteCount;
+    }
+
+    /** Sets what the request is reported as. */
+    public void describe(RequestKind newKind, String newDescription) {
+        kind = newKind;
+        description = newDescription;
+    }
+
+    public Session getSession() {
+        return session;
+    }
+
+    public Shard getShard() {
+        return shard;
+    }
+
+    public long getStartNanos() {
+        return startNanos;
+    }
+
+    public QueryOptions getOptions() {
+        return options;
+    }
+
+    /** Sets the options; isClientMetadataCurrent says whether the client's copy of the result columns is right. */
+    public void setOptions(QueryOptions newOptions, boolean isClientMetadataCurrent) {
+        options = newOptions;
+        mayOmitMetadata = isClientMetadataCurrent && newOptions.skipsMetadata();
+    }
+
+    /** Sets the values of the variables of the statement that is evaluated next. */
+    public void setValues(byte[] @Nullable [] newValues) {
+        values = newValues;
+    }
+
+    public byte @Nullable [] getValue(int variableIndex) {
+        return values[variableIndex];
+    }
+
+    /** Returns the time that decides expiry, which is constant for the request. */
+    public long getNowSeconds() {
+        if (nowSeconds == NOT_READ) {
+            nowSeconds = shard.getLoop().getClock().getWallMicros() / MICROS_PER_SECOND;
+        }
+        return nowSeconds;
+    }
+
+    public ConsistencyLevel getConsistency() {
+        String name = QueryOptions.CONSISTENCY_NAMES.get(options.consistencyCode());
+        return switch (name) {
+            case "ONE", "LOCAL_ONE" -> ConsistencyLevel.ONE;
+            case "QUORUM", "LOCAL_QUORUM" -> ConsistencyLevel.QUORUM;
+            case "TWO", "THREE", "ALL" -> ConsistencyLevel.valueOf(name);
+            default -> throw CqlException.unsupported("consistency level " + name);
+        };
+    }
+
+    public void addWarning(String warning) {
+        warnings = Stream.concat(warnings.stream(), Stream.of(warning)).toList();
+    }
+
+    /** Starts the response and returns the buffer for the rest of its body. Call {@link #complete} in the same task. */
+    public ByteWriter beginResult(ResultKind resultKind) {
+        return session.getResponses()
+                .beginFrame(streamId, Frame.RESULT, warnings)
+                .writeInt(resultKind.ordinal() + 1);
+    }
+
+    public void complete() {
+        finish(null);
+    }
+
+    public void completeWithVoid() {
+        beginResult(ResultKind.VOID);
+        complete();
+    }
+
+    /** Responds with rowCount encoded rows. */
+    public void completeWithRows(
+            ResultMetadata metadata, int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
+        ByteWriter output = beginResult(ResultKind.ROWS);
+        metadata.writeTo(output, mayOmitMetadata, pagingState);
+        output.writeInt(rowCount).writeBytes(rows.array(), 0, rows.length());
+        complete();
+    }
+
+    /** Responds with all of a small result. */
+    public void completeWithRows(List<ColumnSpec> columns, List<List<byte[]>> rows) {
+        var encodedRows = new ByteWriter();
+        rows.forEach(row -> row.forEach(value -> Wire.writeBytes(encodedRows, value)));
+        mayOmitMetadata = false;
+        completeWithRows(new ResultMetadata(columns, 0), rows.size(), encodedRows, null);
+    }
+
+    public boolean isCompleted() {
+        return isCompleted;
+    }
+
+    /** Responds with the error that failure denotes, unless the request has been answered already. */
+    public void fail(Throwable failure) {
+        CqlException error = toError(Futures.unwrap(failure));
+        if (!isCompleted) {
+            error.writeBody(session.getResponses().beginFrame(streamId, Frame.ERROR, List.of()));
+            finish(error.getCode());
+        }
+    }
+
+    private CqlException toError(Throwable failure) {
+        if (failure instanceof CqlException error) {
+            return error;
+        }
+        LOGGER.error("Unexpected failure of {}", description, failure);
+        return new CqlException(ErrorCode.SERVER_ERROR, "Internal error, outcome unknown: " + failure);
+    }
+
+    /** Continues on the request's loop once future, which may complete on any thread, has; its failure is the answer. */
+    public <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+        var _ = future.whenCompleteAsync(
+                (result, failure) -> {
+                    try {
+                        if (failure == null) {
+                            continuation.accept(result);
+                        } else {
+                            fail(failure);
+                        }
+                    } catch (RuntimeException exception) {
+                        fail(exception);
+                    }
+                },
+                shard.getLoop());
+    }
+
+    private void finish(@Nullable ErrorCode error) {
+        isCompleted = true;
+        session.addInFlightCount(-1);
+        shard.getBudget().release(chargedByteCount);
+        session.getResponses().endFrame();
+        shard.recordRequest(kind, error, startNanos, description);
+    }
+}

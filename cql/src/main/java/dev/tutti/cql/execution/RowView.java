@@ -1,0 +1,250 @@
+package dev.tutti.cql.execution;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.types.CollectionType;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.collections.IntArrayList;
+
+/**
+ * A reusable cursor over the live rows of a read result, which copies column values to a response without creating
+ * objects. Not thread-safe.
+ */
+public final class RowView {
+    private final RowCursor row = new RowCursor();
+    private final AtomCursor atom = new AtomCursor();
+    private final ByteReader keyReader = new ByteReader();
+    private final ByteWriter invertedKey = new ByteWriter();
+    private final ByteWriter clusteringValues = new ByteWriter();
+    private final IntArrayList reversedRowOffsets = new IntArrayList();
+
+    /** By column id: where the value lies in the partition key, in clusteringValues or in rows. */
+    private int[] valueOffsets = {};
+
+    private int[] valueLengths = {};
+
+    /** By column id: the number of the row in which the value was found. Any other row lacks it. */
+    private long[] valueRowNumbers = {};
+
+    /** By clustering position: where the column's encoding ends within the row key. */
+    private int[] clusteringEnds = {};
+
+    private List<Column> clustering = List.of();
+    private byte[] partitionKey = Bytes.EMPTY;
+    private byte[] rows = Bytes.EMPTY;
+    private long nowSeconds;
+    private boolean isReversed;
+    private long rowNumber;
+    private long staticRowNumber;
+    private int staticBodyOffset;
+    private int staticBodyLength;
+    private boolean hasLiveStaticRow;
+    private boolean isAtRegularRow;
+
+    /** Positions the view before the first row of a row list that answers command. */
+    public void open(Table table, ReadCommand command, byte[] newRows) {
+        int idLimit = table.getColumnIdLimit();
+        if (valueOffsets.length < idLimit) {
+            valueOffsets = new int[idLimit];
+            valueLengths = new int[idLimit];
+            valueRowNumbers = new long[idLimit];
+            clusteringEnds = new int[idLimit];
+        }
+        clustering = table.getClustering();
+        partitionKey = command.key().bytes();
+        rows = newRows;
+        nowSeconds = command.nowSeconds();
+        isReversed = command.isReversed();
+        locatePartitionKey(table.getPartitionKey());
+        readHeader();
+        reversedRowOffsets.clear();
+        while (isReversed && row.next()) {
+            reversedRowOffsets.addInt(row.rowOffset());
+        }
+    }
+
+    private void locatePartitionKey(List<Column> columns) {
+        if (columns.size() == 1) {
+            setValue(columns.getFirst().id(), 0, partitionKey.length);
+            return;
+        }
+        keyReader.reset(partitionKey, 0, partitionKey.length);
+        for (int index = 0; index < columns.size(); index++) {
+            int length = keyReader.readUnsignedShort();
+            setValue(columns.get(index).id(), keyReader.skip(length + 1), length);
+        }
+    }
+
+    /** Loads the static row, and leaves the cursor before the first regular row. */
+    private void readHeader() {
+        staticRowNumber = ++rowNumber;
+        staticBodyLength = 0;
+        staticBodyOffset = 0;
+        hasLiveStaticRow = false;
+        isAtRegularRow = false;
+        for (row.reset(rows); row.next(); ) {
+            if (row.isRegular()) {
+                moveBefore(row.rowOffset());
+                return;
+            }
+            if (row.keyKind() == RowKeys.STATIC) {
+                staticBodyOffset = row.bodyOffset();
+                staticBodyLength = row.bodyLength();
+                hasLiveStaticRow = loadCells();
+            }
+        }
+    }
+
+    private void moveBefore(int rowOffset) {
+        row.reset(rows, rowOffset, rows.length - rowOffset);
+    }
+
+    /**
+     * Moves to the next live row in the direction of the read. Once this returns false, the view shows the partition
+     * key and the static columns, and null in all others.
+     */
+    public boolean next() {
+        while (advance()) {
+            rowNumber++;
+            if (loadCells()) {
+                loadClustering();
+                isAtRegularRow = true;
+                return true;
+            }
+        }
+        rowNumber++;
+        isAtRegularRow = false;
+        return false;
+    }
+
+    private boolean advance() {
+        if (isReversed) {
+            moveBefore(reversedRowOffsets.isEmpty() ? rows.length : reversedRowOffsets.popInt());
+        }
+        return row.next();
+    }
+
+    /** Returns whether the row has a live atom. Columns that a newer schema added count, but are not shown. */
+    private boolean loadCells() {
+        boolean isLive = false;
+        for (atom.reset(row); atom.next(); ) {
+            if (atom.isLive(nowSeconds)) {
+                isLive = true;
+                if (atom.columnId() < valueOffsets.length) {
+                    setValue(atom.columnId(), atom.valueOffset(), atom.valueLength());
+                }
+            }
+        }
+        return isLive;
+    }
+
+    private void loadClustering() {
+        clusteringValues.clear();
+        int keyPosition = 1;
+        for (int index = 0; index < clustering.size(); index++) {
+            Column column = clustering.get(index);
+            int remainingLength = row.keyLength() - keyPosition;
+            keyReader.reset(rows, row.keyOffset() + keyPosition, remainingLength);
+            if (column.isDescending()) {
+                invertRemainingKey();
+            }
+            int start = clusteringValues.length();
+            column.type().decodeOrdered(keyReader, clusteringValues);
+            setValue(column.id(), start, clusteringValues.length() - start);
+            keyPosition += remainingLength - keyReader.remaining();
+            clusteringEnds[index] = keyPosition;
+        }
+    }
+
+    private void invertRemainingKey() {
+        int length = keyReader.remaining();
+        invertedKey.clear().reserve(length);
+        byte[] inverted = invertedKey.array();
+        for (int index = 0, offset = keyReader.position(); index < length; index++) {
+            inverted[index] = (byte) ~rows[offset + index];
+        }
+        keyReader.reset(inverted, 0, length);
+    }
+
+    private void setValue(int columnId, int offset, int length) {
+        valueOffsets[columnId] = offset;
+        valueLengths[columnId] = length;
+        valueRowNumbers[columnId] = rowNumber;
+    }
+
+    public boolean hasLiveStaticRow() {
+        return hasLiveStaticRow;
+    }
+
+    public byte[] copyRowKey() {
+        return row.copyKey();
+    }
+
+    /** Returns the part of the row key that holds the first columnCount clustering columns; empty without a row. */
+    public byte[] copyRowKeyPrefix(int columnCount) {
+        return isAtRegularRow
+                ? Arrays.copyOfRange(rows, row.keyOffset(), row.keyOffset() + clusteringEnds[columnCount - 1])
+                : Bytes.EMPTY;
+    }
+
+    /** Appends the column's value as [bytes]. */
+    public void writeValue(Column column, ByteWriter output) {
+        int id = column.id();
+        ColumnKind kind = column.kind();
+        if (kind != ColumnKind.PARTITION_KEY
+                && valueRowNumbers[id] != (kind == ColumnKind.STATIC ? staticRowNumber : rowNumber)) {
+            output.writeInt(Wire.NULL_LENGTH);
+        } else if (column.type() instanceof CollectionType collection && collection.isMultiCell()) {
+            writeCollection(column, collection, output);
+        } else {
+            byte[] source = kind == ColumnKind.PARTITION_KEY
+                    ? partitionKey
+                    : kind == ColumnKind.CLUSTERING ? clusteringValues.array() : rows;
+            output.writeInt(valueLengths[id]).writeBytes(source, valueOffsets[id], valueLengths[id]);
+        }
+    }
+
+    private void writeCollection(Column column, CollectionType type, ByteWriter output) {
+        int fieldOffset = Wire.beginBytes(output);
+        int countOffset = output.reserve(Integer.BYTES);
+        int entryCount = 0;
+        for (openCells(column); nextCell(column); entryCount++) {
+            int keyOffset = Wire.beginBytes(output);
+            type.getKeyType().decodeOrdered(keyReader.reset(rows, atom.pathOffset(), atom.pathLength()), output);
+            Wire.endBytes(output, keyOffset);
+            if (type.kind() == CollectionType.Kind.MAP) {
+                output.writeInt(atom.valueLength()).writeBytes(rows, atom.valueOffset(), atom.valueLength());
+            }
+        }
+        Bytes.putInt(output.array(), countOffset, entryCount);
+        Wire.endBytes(output, fieldOffset);
+    }
+
+    /** Starts an iteration with {@link #nextCell} over a non-key column, and returns the cursor that it moves. */
+    public AtomCursor openCells(Column column) {
+        if (column.isStatic()) {
+            return atom.reset(rows, staticBodyOffset, staticBodyLength);
+        }
+        return isAtRegularRow ? atom.reset(row) : atom.reset(rows, 0, 0);
+    }
+
+    /** Moves to the column's next live cell and returns whether there is one. */
+    public boolean nextCell(Column column) {
+        while (atom.next() && atom.columnId() <= column.id()) {
+            if (atom.columnId() == column.id() && atom.isLive(nowSeconds)) {
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,91 @@
+package dev.tutti.cql.execution;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Role;
+import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ResponseWriter;
+import org.jspecify.annotations.Nullable;
+
+/** What statements know of their connection: its keyspace and its client's rights. Confined to the shard's loop. */
+public final class Session {
+    private final Shard shard;
+    private final ResponseWriter responses;
+    private @Nullable String keyspaceName;
+    private int inFlightCount;
+
+    /** The role that logged in; null if the client has every right without one. */
+    private @Nullable String roleName;
+
+    private @Nullable Role role;
+    private long roleEpoch = -1;
+
+    public Session(Shard shard, ResponseWriter responses) {
+        this.shard = shard;
+        this.responses = responses;
+    }
+
+    Shard getShard() {
+        return shard;
+    }
+
+    ResponseWriter getResponses() {
+        return responses;
+    }
+
+    public boolean isClosed() {
+        return responses.isClosed();
+    }
+
+    public @Nullable String getKeyspaceName() {
+        return keyspaceName;
+    }
+
+    public void setKeyspaceName(String newKeyspaceName) {
+        keyspaceName = newKeyspaceName;
+    }
+
+    public int getInFlightCount() {
+        return inFlightCount;
+    }
+
+    void addInFlightCount(int delta) {
+        inFlightCount += delta;
+        shard.addInFlightCount(delta);
+    }
+
+    /** Limits the client to the rights that the role has at each later request. */
+    public void restrictToRole(String newRoleName) {
+        roleName = newRoleName;
+    }
+
+    public @Nullable String getRoleName() {
+        return roleName;
+    }
+
+    public boolean isSuperuser() {
+        Role current = findRole();
+        return roleName == null || (current != null && current.isSuperuser());
+    }
+
+    /** Throws Unauthorized unless the client has right on the keyspace, or on all keyspaces if that is null. */
+    public void checkRight(@Nullable String targetKeyspace, Right right) {
+        if (roleName == null) {
+            return;
+        }
+        Role current = findRole();
+        if (current == null || !current.hasRight(targetKeyspace, right)) {
+            throw CqlException.unauthorized("Role " + roleName + " has no " + right + " right on "
+                    + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
+        }
+    }
+
+    private @Nullable Role findRole() {
+        ClusterMetadata metadata = shard.getCluster().getMetadata();
+        if (roleName != null && metadata.getEpoch() != roleEpoch) {
+            role = metadata.getRole(roleName);
+            roleEpoch = metadata.getEpoch();
+        }
+        return role;
+    }
+}

@@ -1,0 +1,122 @@
+package dev.tutti.cql.execution;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.RequestObserver;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.protocol.ByteBudget;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.types.TimeUuids;
+import dev.tutti.replication.request.DataService;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** What the connections of one shard loop share: services, admission state and reusable buffers. Confined to it. */
+public final class Shard {
+    private static final long TICKS_PER_MICROSECOND = 10;
+
+    /** The variant bits of a UUID's low half, and the multicast bit that marks its node field as random. */
+    private static final long TIME_UUID_SET_BITS = 0x8000_0100_0000_0000L;
+
+    private static final long TIME_UUID_CLEAR_BITS = 0x4000_0000_0000_0000L;
+
+    private final int index;
+    private final EventLoop loop;
+    private final DataService dataService;
+    private final ClusterService cluster;
+    private final CqlSettings settings;
+    private final RequestObserver observer;
+    private final ByteBudget budget;
+    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final RowView rowView = new RowView();
+    private final RowListWriter rowWriter = new RowListWriter();
+    private final RowMerger rowMerger = new RowMerger();
+    private final long timeUuidLowBits =
+            (UUID.randomUUID().getLeastSignificantBits() | TIME_UUID_SET_BITS) & ~TIME_UUID_CLEAR_BITS;
+    private long lastTimeUuidTicks;
+    private @Nullable ByteWriter spareBuffer;
+
+    public Shard(
+            int index,
+            EventLoop loop,
+            DataService dataService,
+            ClusterService cluster,
+            CqlSettings settings,
+            RequestObserver observer) {
+        this.index = index;
+        this.loop = loop;
+        this.dataService = dataService;
+        this.cluster = cluster;
+        this.settings = settings;
+        this.observer = observer;
+        budget = new ByteBudget(settings.maxInFlightBytesPerShard());
+    }
+
+    public EventLoop getLoop() {
+        return loop;
+    }
+
+    public DataService getDataService() {
+        return dataService;
+    }
+
+    public ClusterService getCluster() {
+        return cluster;
+    }
+
+    public CqlSettings getSettings() {
+        return settings;
+    }
+
+    public ByteBudget getBudget() {
+        return budget;
+    }
+
+    /** Returns the view of the row that a SELECT is converting. It keeps nothing between tasks. */
+    public RowView getRowView() {
+        return rowView;
+    }
+
+    public RowListWriter getRowWriter() {
+        return rowWriter;
+    }
+
+    public RowMerger getRowMerger() {
+        return rowMerger;
+    }
+
+    /** Returns the number of unanswered requests. May be called from any thread. */
+    public int getInFlightCount() {
+        return inFlightCount.getOpaque();
+    }
+
+    void addInFlightCount(int delta) {
+        inFlightCount.setOpaque(inFlightCount.getPlain() + delta);
+    }
+
+    void recordRequest(RequestKind kind, @Nullable ErrorCode error, long startNanos, String description) {
+        observer.recordRequest(index, kind, error, loop.getClock().getMonotonicNanos() - startNanos, description);
+    }
+
+    /** Returns an empty buffer. Handing it to {@link #recycleBuffer} afterwards is optional. */
+    public ByteWriter takeBuffer() {
+        ByteWriter buffer = spareBuffer;
+        spareBuffer = null;
+        return buffer == null ? new ByteWriter() : buffer.clear();
+    }
+
+    public void recycleBuffer(ByteWriter buffer) {
+        spareBuffer = buffer;
+    }
+
+    /** Returns a unique timeuuid for the current time, greater than this shard's earlier ones. */
+    public byte[] generateTimeUuid() {
+        lastTimeUuidTicks = Math.max(lastTimeUuidTicks + 1, loop.getClock().getWallMicros() * TICKS_PER_MICROSECOND);
+        return TimeUuids.create(lastTimeUuidTicks, timeUuidLowBits);
+    }
+}

@@ -1,0 +1,146 @@
+package dev.tutti.cql.protocol;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+
+/**
+ * Splits a byte stream into request frames. A frame that arrives whole is not copied; the buffer of any other grows
+ * only as its bytes arrive, and is charged to a budget. Not thread-safe.
+ */
+public final class FrameDecoder {
+    /** Receives the decoder's output. */
+    public interface Handler {
+        /** Handles a frame; body is valid only during the call. */
+        void handleFrame(int flags, int streamId, int opcode, ByteReader body);
+
+        /** Reports a frame that is skipped. If isFatal, the decoder also ignores all further input. */
+        void handleRefusal(int streamId, CqlException error, boolean isFatal);
+    }
+
+    /** The oldest version whose header has this layout. Earlier ones have a stream id of one byte. */
+    private static final int FIRST_WIDE_STREAM_VERSION = 3;
+
+    private final int maxBodyLength;
+    private final ByteBudget budget;
+    private final Handler handler;
+    private final ByteReader body = new ByteReader();
+    private ByteWriter partialFrame = new ByteWriter(Frame.HEADER_LENGTH);
+    private int chargedByteCount;
+    private int skipByteCount;
+    private boolean isStopped;
+
+    public FrameDecoder(int maxBodyLength, ByteBudget budget, Handler handler) {
+        this.maxBodyLength = maxBodyLength;
+        this.budget = budget;
+        this.handler = handler;
+    }
+
+    public void decode(byte[] array, int offset, int length) {
+        int end = offset + length;
+        while (offset < end && !isStopped) {
+            offset += consume(array, offset, end - offset);
+        }
+    }
+
+    /** Ignores all further input and releases the partial frame. */
+    public void stop() {
+        isStopped = true;
+        discardPartialFrame();
+    }
+
+    /** Returns the number of bytes consumed. */
+    private int consume(byte[] array, int offset, int availableCount) {
+        if (skipByteCount > 0) {
+            int count = Math.min(skipByteCount, availableCount);
+            skipByteCount -= count;
+            return count;
+        }
+        if (partialFrame.length() == 0 && availableCount >= Frame.HEADER_LENGTH && array[offset] == Frame.VERSION) {
+            int bodyLength = Bytes.getInt(array, offset + Frame.LENGTH_OFFSET);
+            if (bodyLength >= 0 && bodyLength <= Math.min(maxBodyLength, availableCount - Frame.HEADER_LENGTH)) {
+                dispatch(array, offset, bodyLength);
+                return Frame.HEADER_LENGTH + bodyLength;
+            }
+        }
+        return partialFrame.length() < Frame.HEADER_LENGTH
+                ? appendHeader(array, offset, availableCount)
+                : appendBody(array, offset, availableCount);
+    }
+
+    private int appendHeader(byte[] array, int offset, int availableCount) {
+        int count = Math.min(availableCount, Frame.HEADER_LENGTH - partialFrame.length());
+        byte[] header = partialFrame.writeBytes(array, offset, count).array();
+        int version = header[0] & 0xFF;
+        if (version != Frame.VERSION && partialFrame.length() > Frame.OPCODE_OFFSET) {
+            // Drivers match this text to retry with a lower version.
+            refuseFatally(
+                    version < FIRST_WIDE_STREAM_VERSION ? header[Frame.STREAM_OFFSET] : getStreamId(header, 0),
+                    "Invalid or unsupported protocol version (" + version
+                            + "); the lowest supported version is 4 and the greatest is 4");
+        } else if (partialFrame.length() == Frame.HEADER_LENGTH) {
+            int bodyLength = Bytes.getInt(header, Frame.LENGTH_OFFSET);
+            if (bodyLength < 0) {
+                refuseFatally(getStreamId(header, 0), "Negative frame length " + bodyLength);
+            } else if (bodyLength > maxBodyLength) {
+                skipFrame(bodyLength, CqlException.limitExceeded("Request size", bodyLength, maxBodyLength));
+            } else if (bodyLength == 0) {
+                dispatchPartialFrame(0);
+            }
+        }
+        return count;
+    }
+
+    private int appendBody(byte[] array, int offset, int availableCount) {
+        int bodyLength = Bytes.getInt(partialFrame.array(), Frame.LENGTH_OFFSET);
+        int missingCount = Frame.HEADER_LENGTH + bodyLength - partialFrame.length();
+        int count = Math.min(availableCount, missingCount);
+        if (!budget.tryAcquire(count)) {
+            skipFrame(missingCount, budget.createOverloadedError());
+            return 0;
+        }
+        chargedByteCount += count;
+        partialFrame.writeBytes(array, offset, count);
+        if (count == missingCount) {
+            dispatchPartialFrame(bodyLength);
+        }
+        return count;
+    }
+
+    private void dispatchPartialFrame(int bodyLength) {
+        byte[] frame = partialFrame.array();
+        discardPartialFrame();
+        dispatch(frame, 0, bodyLength);
+    }
+
+    private void dispatch(byte[] array, int offset, int bodyLength) {
+        handler.handleFrame(
+                array[offset + Frame.FLAGS_OFFSET],
+                getStreamId(array, offset),
+                array[offset + Frame.OPCODE_OFFSET] & 0xFF,
+                body.reset(array, offset + Frame.HEADER_LENGTH, bodyLength));
+        body.reset(Bytes.EMPTY, 0, 0);
+    }
+
+    private void skipFrame(int remainingByteCount, CqlException error) {
+        int streamId = getStreamId(partialFrame.array(), 0);
+        discardPartialFrame();
+        skipByteCount = remainingByteCount;
+        handler.handleRefusal(streamId, error, false);
+    }
+
+    private void refuseFatally(int streamId, String message) {
+        stop();
+        handler.handleRefusal(streamId, CqlException.protocol(message), true);
+    }
+
+    private void discardPartialFrame() {
+        budget.release(chargedByteCount);
+        chargedByteCount = 0;
+        partialFrame = new ByteWriter(Frame.HEADER_LENGTH);
+    }
+
+    private static int getStreamId(byte[] array, int frameOffset) {
+        return Bytes.getShort(array, frameOffset + Frame.STREAM_OFFSET);
+    }
+}

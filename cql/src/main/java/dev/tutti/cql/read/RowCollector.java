@@ -1,0 +1,172 @@
+package dev.tutti.cql.read;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.types.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the response to a SELECT from the rows that the shard's row view shows. Confined to the shard's loop. */
+abstract sealed class RowCollector {
+    /** A result that is not paged, or a single row, may be this many times as large as a page. */
+    private static final long MAX_RESULT_FACTOR = 16;
+
+    final Request request;
+    final Selection selection;
+    private @Nullable ByteWriter buffer;
+
+    RowCollector(Request request, Selection selection) {
+        this.request = request;
+        this.selection = selection;
+    }
+
+    /** Adds the current row. */
+    abstract void addRow();
+
+    /** Returns how many more rows this response takes. */
+    int getCapacity() {
+        return Integer.MAX_VALUE;
+    }
+
+    /** Returns how many more rows later pages may return; 0 if the response has to be the last. */
+    int getRowCountForLaterPages() {
+        return 0;
+    }
+
+    abstract void respond(byte @Nullable [] pagingState);
+
+    /** Takes the shard's buffer only once rows arrive, so that requests that finish in one task all share it. */
+    final ByteWriter getBuffer() {
+        if (buffer == null) {
+            buffer = request.getShard().takeBuffer();
+        }
+        return buffer;
+    }
+
+    final void writeCurrentRow() {
+        selection.writeRow(request, getBuffer(), MAX_RESULT_FACTOR * getMaxPageBytes());
+    }
+
+    final int getMaxPageBytes() {
+        return request.getShard().getSettings().maxPageBytes();
+    }
+
+    final void respondWith(int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
+        request.completeWithRows(selection.metadata(), rowCount, rows, pagingState);
+        request.getShard().recycleBuffer(rows);
+    }
+
+    /** Returns rows in the order in which they are read, until the page or the LIMIT is reached. */
+    static final class Page extends RowCollector {
+        private final int rowLimit;
+        private final boolean isPaged;
+        private int capacity;
+        private int rowCount;
+
+        Page(Request request, Selection selection, int rowLimit, int pageSize) {
+            super(request, selection);
+            this.rowLimit = rowLimit;
+            isPaged = pageSize > 0;
+            capacity = isPaged ? Math.min(rowLimit, pageSize) : rowLimit;
+        }
+
+        @Override
+        void addRow() {
+            writeCurrentRow();
+            rowCount++;
+            capacity = isPaged && getBuffer().length() >= getMaxPageBytes() ? 0 : capacity - 1;
+        }
+
+        @Override
+        int getCapacity() {
+            return capacity;
+        }
+
+        @Override
+        int getRowCountForLaterPages() {
+            if (!isPaged) {
+                return 0;
+            }
+            return rowLimit == Integer.MAX_VALUE ? rowLimit : rowLimit - rowCount;
+        }
+
+        @Override
+        void respond(byte @Nullable [] pagingState) {
+            respondWith(rowCount, getBuffer(), pagingState);
+        }
+    }
+
+    /** Returns one row: the count, and for other selectors the values of the first row. */
+    static final class Count extends RowCollector {
+        private final byte[] @Nullable [] firstValues;
+        private long rowCount;
+
+        Count(Request request, Selection selection) {
+            super(request, selection);
+            firstValues = new byte[selection.terms().length][];
+        }
+
+        @Override
+        void addRow() {
+            if (rowCount++ == 0) {
+                writeCurrentRow();
+                var input = new ByteReader(getBuffer().array());
+                Arrays.setAll(firstValues, _ -> Wire.readBytes(input));
+            }
+        }
+
+        @Override
+        void respond(byte @Nullable [] pagingState) {
+            ByteWriter row = getBuffer().clear();
+            for (int index = 0; index < firstValues.length; index++) {
+                boolean isCount = Selection.COUNT.equals(selection.terms()[index]);
+                Wire.writeBytes(row, isCount ? Values.ofLong(rowCount) : firstValues[index]);
+            }
+            respondWith(1, row, null);
+        }
+    }
+
+    /** Sorts the rows of several partitions by clustering columns, then applies the LIMIT. */
+    static final class Sorted extends RowCollector {
+        private static final int MAX_ROW_COUNT = 1_000_000;
+
+        private record Entry(byte[] sortKey, int offset, int length) {}
+
+        private final SelectPlan.Ordering ordering;
+        private final int rowLimit;
+        private final List<Entry> entries = new ArrayList<>();
+
+        Sorted(Request request, Selection selection, SelectPlan.Ordering ordering, int rowLimit) {
+            super(request, selection);
+            this.ordering = ordering;
+            this.rowLimit = rowLimit;
+        }
+
+        @Override
+        void addRow() {
+            if (entries.size() == MAX_ROW_COUNT) {
+                throw CqlException.limitExceeded("Count of rows to sort", entries.size() + 1L, MAX_ROW_COUNT);
+            }
+            int offset = getBuffer().length();
+            writeCurrentRow();
+            byte[] sortKey = request.getShard().getRowView().copyRowKeyPrefix(ordering.sortColumnCount());
+            entries.add(new Entry(sortKey, offset, getBuffer().length() - offset));
+        }
+
+        @Override
+        void respond(byte @Nullable [] pagingState) {
+            Comparator<Entry> order = Comparator.comparing(Entry::sortKey, Arrays::compareUnsigned);
+            entries.sort(ordering.isReversed() ? order.reversed() : order);
+            List<Entry> selected = entries.subList(0, Math.min(rowLimit, entries.size()));
+            var rows = new ByteWriter();
+            selected.forEach(entry -> rows.writeBytes(getBuffer().array(), entry.offset(), entry.length()));
+            respondWith(selected.size(), rows, null);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tutti.cql.read;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.parser.CqlParser.IntegerOrMarkerContext;
+import dev.tutti.cql.parser.CqlParser.OrderingContext;
+import dev.tutti.cql.parser.CqlParser.SelectContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.restriction.RestrictionCompiler;
+import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.term.Compilation;
+import dev.tutti.cql.term.Term;
+import dev.tutti.cql.term.TermCompiler;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles a SELECT, and checks that its clauses fit together. */
+public final class SelectCompiler {
+    private SelectCompiler() {}
+
+    /** Compiles select; getSystemStore returns the current content of a system table. */
+    public static Plan compile(
+            Compilation compilation, SelectContext select, Function<Table, PartitionStore> getSystemStore) {
+        Table table = compilation.requireTable(select.tableName());
+        if (select.JSON() != null || select.GROUP() != null) {
+            throw CqlException.unsupported(select.JSON() != null ? "SELECT JSON" : "GROUP BY");
+        }
+        TermCompiler terms = compilation.createTermCompiler(table);
+        Selection selection = Selection.compile(terms, select);
+        Restrictions restrictions = RestrictionCompiler.compile(terms, select.where());
+        Term perPartitionLimit = compileLimit(terms, select.perPartitionLimit, "[per_partition_limit]");
+        if (perPartitionLimit != null && (select.DISTINCT() != null || selection.hasCount())) {
+            throw CqlException.invalid("PER PARTITION LIMIT is not allowed with DISTINCT or COUNT");
+        }
+        if (select.DISTINCT() != null) {
+            checkDistinct(table, selection, restrictions);
+            perPartitionLimit = new Term.Constant(Values.ofInt(1));
+        }
+        boolean isSystemTable = compilation.getCatalog().isSystemKeyspace(table.getKeyspaceName());
+        return new SelectPlan(
+                table,
+                selection,
+                restrictions,
+                compileOrdering(table, select.ordering(), restrictions),
+                compileLimit(terms, select.limit, "[limit]"),
+                perPartitionLimit,
+                isSystemTable ? () -> getSystemStore.apply(table) : null);
+    }
+
+    private static @Nullable Term compileLimit(
+            TermCompiler terms, @Nullable IntegerOrMarkerContext limit, String name) {
+        return limit == null ? null : terms.compile(limit, name, NativeType.INT);
+    }
+
+    private static void checkDistinct(Table table, Selection selection, Restrictions restrictions) {
+        if (restrictions.hasClusteringRelation()) {
+            throw CqlException.invalid("SELECT DISTINCT can only restrict the partition key");
+        }
+        for (Column column : selection.referencedColumns()) {
+            if (column.kind() != ColumnKind.PARTITION_KEY && !column.isStatic()) {
+                throw CqlException.invalid(
+                        "SELECT DISTINCT takes only partition key and static columns, not " + column);
+            }
+        }
+        if (!restrictions.hasPartitionKey() && !selection.referencedColumns().containsAll(table.getPartitionKey())) {
+            throw CqlException.invalid("SELECT DISTINCT must select all of " + table.getPartitionKey());
+        }
+    }
+
+    private static SelectPlan.Ordering compileOrdering(
+            Table table, List<OrderingContext> orderings, Restrictions restrictions) {
+        if (!orderings.isEmpty() && !restrictions.hasPartitionKey()) {
+            throw CqlException.invalid("ORDER BY needs the partition key to be restricted by = or IN");
+        }
+        int position = 0;
+        boolean isReversed = false;
+        for (OrderingContext ordering : orderings) {
+            if (ordering.ANN() != null) {
+                throw CqlException.unsupported("vector search");
+            }
+            Column column = table.requireColumn(Syntax.getName(ordering.identifier()));
+            if (column.kind() != ColumnKind.CLUSTERING
+                    || column.position() < position
+                    || !table.getClustering().subList(position, column.position()).stream()
+                            .allMatch(restrictions::hasClusteringEquality)) {
+                throw CqlException.invalid("ORDER BY must follow the clustering columns " + table.getClustering());
+            }
+            boolean isColumnReversed = (ordering.DESC() != null) != column.isDescending();
+            if (position > 0 && isColumnReversed != isReversed) {
+                throw CqlException.invalid("ORDER BY must keep or reverse the clustering order of all its columns");
+            }
+            isReversed = isColumnReversed;
+            position = column.position() + 1;
+        }
+        return new SelectPlan.Ordering(isReversed, restrictions.hasPartitionKeyIn() ? position : 0);
+    }
+}

@@ -1,0 +1,283 @@
+package dev.tutti.cql.read;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.RowView;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Produces one response of a SELECT. Reads of several partitions overlap, and their results are consumed in key order.
+ * A partition is read again from its boundary until it is exhausted or a limit is reached, so tombstones never shorten
+ * a result and memory does not grow with the partition. Confined to the shard's loop.
+ */
+final class SelectExecution {
+    /**
+     * What is read from each partition.
+     *
+     * @param returnsStaticOnlyRow whether a partition with static values and no rows yields one row
+     */
+    record ReadTemplate(
+            Table table,
+            List<RowSlice> slices,
+            boolean isReversed,
+            int partitionRowLimit,
+            boolean returnsStaticOnlyRow) {}
+
+    private static final int MAX_CONCURRENT_READ_COUNT = 64;
+    private static final int INITIAL_CONCURRENT_READ_COUNT = 8;
+    private static final int MAX_LISTED_KEY_COUNT = 1_000;
+    private static final int MIN_LISTED_KEY_COUNT = 16;
+
+    /** When results arrive without waiting, other work gets the loop after this many. */
+    private static final int MAX_RESULTS_PER_TASK = 64;
+
+    /** A page that is this slow to fill, usually because of tombstones, is returned short to beat client timeouts. */
+    private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private final Request request;
+    private final PartitionStore store;
+    private final ReadTemplate template;
+    private final RowCollector collector;
+    private final @Nullable PagingState initialState;
+
+    /** The keys that are known; those from nextKeyIndex have no read yet. */
+    private List<PartitionKey> keys = List.of();
+
+    private int nextKeyIndex;
+    private @Nullable ListCommand nextListing;
+    private boolean isListing;
+
+    /** The started reads, in key order. */
+    private @Nullable PartitionRead firstRead;
+
+    private @Nullable PartitionRead lastRead;
+    private int readCount;
+    private int maxReadCount = INITIAL_CONCURRENT_READ_COUNT;
+    private boolean isAdvancing;
+
+    SelectExecution(
+            Request request,
+            PartitionStore store,
+            ReadTemplate template,
+            RowCollector collector,
+            @Nullable PagingState initialState) {
+        this.request = request;
+        this.store = store;
+        this.template = template;
+        this.collector = collector;
+        this.initialState = initialState;
+    }
+
+    void readPartitions(List<PartitionKey> selectedKeys) {
+        keys = selectedKeys;
+        if (initialState != null) {
+            int index = selectedKeys.indexOf(initialState.key());
+            if (index < 0) {
+                throw PagingState.createInvalidError("its partition is not one of the statement's");
+            }
+            nextKeyIndex = initialState.isPartitionExhausted() ? index + 1 : index;
+        }
+        advance();
+    }
+
+    void scan(Restrictions.TokenSpan span) {
+        PartitionKey afterKey = initialState == null ? null : initialState.key();
+        if (afterKey != null && (afterKey.token() < span.first() || afterKey.token() > span.last())) {
+            throw PagingState.createInvalidError("its partition is outside the statement's tokens");
+        }
+        if (initialState != null && !initialState.isPartitionExhausted()) {
+            keys = List.of(initialState.key());
+        }
+        if (!span.isEmpty()) {
+            nextListing = new ListCommand(
+                    template.table().getId(),
+                    afterKey == null ? span.first() : afterKey.token(),
+                    span.last(),
+                    afterKey,
+                    Math.clamp(collector.getCapacity(), MIN_LISTED_KEY_COUNT, MAX_LISTED_KEY_COUNT));
+        }
+        advance();
+    }
+
+    /** Makes all progress that is possible without waiting. Callbacks that run inside it leave their work to it. */
+    private void advance() {
+        if (isAdvancing) {
+            return;
+        }
+        isAdvancing = true;
+        try {
+            for (int resultCount = 0; !request.isCompleted() && startReads(); resultCount++) {
+                if (resultCount == MAX_RESULTS_PER_TASK) {
+                    request.getShard().getLoop().execute(this::advance);
+                    break;
+                }
+                consumeFirstResult();
+            }
+        } catch (RuntimeException exception) {
+            request.fail(exception);
+        } finally {
+            isAdvancing = false;
+        }
+    }
+
+    /** Starts what the window allows, responds if nothing is left, and returns whether a result is ready. */
+    private boolean startReads() {
+        while (readCount < Math.min(maxReadCount, collector.getCapacity()) && !request.isCompleted()) {
+            if (nextKeyIndex < keys.size()) {
+                startRead(keys.get(nextKeyIndex++));
+            } else if (nextListing != null && !isListing) {
+                startListing(nextListing);
+            } else {
+                break;
+            }
+        }
+        if (request.isCompleted()) {
+            return false;
+        }
+        if (firstRead == null && !isListing) {
+            collector.respond(null);
+        }
+        return firstRead != null && firstRead.result != null;
+    }
+
+    private void startListing(ListCommand command) {
+        isListing = true;
+        store.listPartitions(command, new Callback<>() {
+            @Override
+            public void onSuccess(PartitionPage page) {
+                isListing = false;
+                keys = page.keys();
+                nextKeyIndex = 0;
+                nextListing = page.next();
+                advance();
+            }
+        });
+    }
+
+    private void startRead(PartitionKey key) {
+        var read = new PartitionRead(new ReadCommand(
+                key,
+                template.slices(),
+                template.isReversed(),
+                Math.min(collector.getCapacity(), template.partitionRowLimit()),
+                request.getNowSeconds()));
+        if (lastRead == null) {
+            firstRead = read;
+        } else {
+            lastRead.next = read;
+        }
+        lastRead = read;
+        readCount++;
+        if (initialState != null && initialState.key().equals(key)) {
+            read.rowCount = initialState.partitionRowCount();
+            read.resumeAt(initialState.boundary());
+        } else {
+            store.read(read.command, read);
+        }
+    }
+
+    private void consumeFirstResult() {
+        PartitionRead read = requireNonNull(firstRead);
+        byte[] boundary = read.collectRows();
+        if (boundary == null) {
+            firstRead = read.next;
+            lastRead = firstRead == null ? null : lastRead;
+            readCount--;
+            maxReadCount = Math.min(MAX_CONCURRENT_READ_COUNT, maxReadCount + 1);
+        }
+        if (firstRead == null && nextKeyIndex == keys.size() && nextListing == null) {
+            collector.respond(null);
+        } else if (collector.getCapacity() == 0 || isPageOverdue()) {
+            int remainingCount = collector.getRowCountForLaterPages();
+            var state = new PagingState(
+                    read.command.key(), boundary == null ? Bytes.EMPTY : boundary, read.rowCount, remainingCount);
+            collector.respond(remainingCount == 0 ? null : state.encode(template.table()));
+        } else if (request.getSession().isClosed()) {
+            request.fail(CqlException.protocol("The connection was closed during the read"));
+        } else if (boundary != null) {
+            read.resumeAt(boundary);
+        }
+    }
+
+    private boolean isPageOverdue() {
+        return collector.getRowCountForLaterPages() > 0
+                && request.getShard().getLoop().getClock().getMonotonicNanos() - request.getStartNanos()
+                        > MAX_PAGE_NANOS;
+    }
+
+    private abstract class Callback<T> implements RequestCallback<T> {
+        @Override
+        public final void onFailure(RequestFailure failure) {
+            request.fail(Failures.toReadError(request, failure));
+        }
+    }
+
+    /** The reading of one partition, by one command after another. */
+    private final class PartitionRead extends Callback<ReadResult> {
+        private ReadCommand command;
+        private @Nullable ReadResult result;
+        private @Nullable PartitionRead next;
+
+        /** The rows returned from this partition, earlier pages included. Saturates below the absent limit. */
+        private int rowCount;
+
+        PartitionRead(ReadCommand command) {
+            this.command = command;
+        }
+
+        @Override
+        public void onSuccess(ReadResult newResult) {
+            result = newResult;
+            advance();
+        }
+
+        void resumeAt(byte[] boundary) {
+            result = null;
+            int rowLimit = Math.clamp((long) template.partitionRowLimit() - rowCount, 1, collector.getCapacity());
+            command = command.resumeAt(boundary, rowLimit);
+            store.read(command, this);
+        }
+
+        /** Passes the result's rows to the collector, and returns where to resume, or null if the partition is done. */
+        byte @Nullable [] collectRows() {
+            ReadResult current = requireNonNull(result);
+            RowView row = request.getShard().getRowView();
+            row.open(template.table(), command, current.rows());
+            while (rowCount < template.partitionRowLimit() && row.next()) {
+                if (collector.getCapacity() == 0) {
+                    return command.isReversed() ? RowKeys.computeSuccessor(row.copyRowKey()) : row.copyRowKey();
+                }
+                collector.addRow();
+                rowCount = Math.min(rowCount + 1, Integer.MAX_VALUE - 1);
+            }
+            if (rowCount >= template.partitionRowLimit()) {
+                return null;
+            }
+            if (current.boundary() == null
+                    && rowCount == 0
+                    && template.returnsStaticOnlyRow()
+                    && row.hasLiveStaticRow()) {
+                collector.addRow();
+            }
+            return current.boundary();
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package dev.tutti.cql.read;
+
+import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.ResultMetadata;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.term.Term;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A SELECT. */
+final class SelectPlan implements Plan {
+    /**
+     * An ORDER BY clause.
+     *
+     * @param sortColumnCount the number of clustering columns by which rows of several partitions are sorted, or 0
+     */
+    record Ordering(boolean isReversed, int sortColumnCount) {}
+
+    private static final int NO_LIMIT = Integer.MAX_VALUE;
+
+    private final Table table;
+    private final Selection selection;
+    private final Restrictions restrictions;
+    private final Ordering ordering;
+    private final @Nullable Term limit;
+    private final @Nullable Term perPartitionLimit;
+    private final @Nullable Supplier<PartitionStore> systemStore;
+    private final boolean hasCount;
+    private final String description;
+
+    SelectPlan(
+            Table table,
+            Selection selection,
+            Restrictions restrictions,
+            Ordering ordering,
+            @Nullable Term limit,
+            @Nullable Term perPartitionLimit,
+            @Nullable Supplier<PartitionStore> systemStore) {
+        this.table = table;
+        this.selection = selection;
+        this.restrictions = restrictions;
+        this.ordering = ordering;
+        this.limit = limit;
+        this.perPartitionLimit = perPartitionLimit;
+        this.systemStore = systemStore;
+        hasCount = selection.hasCount();
+        description = "SELECT " + table;
+    }
+
+    @Override
+    public ResultMetadata getResultMetadata() {
+        return selection.metadata();
+    }
+
+    @Override
+    public RequestKind getKind() {
+        return systemStore == null ? RequestKind.READ : RequestKind.OTHER;
+    }
+
+    @Override
+    public String getDescription() {
+        return description;
+    }
+
+    @Override
+    public void execute(Request request) {
+        PartitionStore store = openStore(request);
+        int rowLimit = evaluateLimit(limit, request);
+        int partitionRowLimit = evaluateLimit(perPartitionLimit, request);
+        List<RowSlice> slices = restrictions.evaluateSlices(request);
+        byte[] encodedState = request.getOptions().pagingState();
+        PagingState state = encodedState == null ? null : PagingState.decode(encodedState, table);
+        int pageSize = request.getOptions().pageSize();
+        RowCollector collector;
+        if (hasCount) {
+            collector = new RowCollector.Count(request, selection);
+        } else if (ordering.sortColumnCount() > 0) {
+            if (pageSize > 0 && rowLimit > pageSize) {
+                throw CqlException.invalid("Cannot page a query with both ORDER BY and IN on the partition key;"
+                        + " add a LIMIT within the page size, or disable paging");
+            }
+            partitionRowLimit = Math.min(partitionRowLimit, rowLimit);
+            collector = new RowCollector.Sorted(request, selection, ordering, rowLimit);
+        } else {
+            int remainingCount = state == null ? rowLimit : Math.min(rowLimit, state.remainingRowCount());
+            collector = new RowCollector.Page(request, selection, remainingCount, pageSize);
+        }
+        var template = new SelectExecution.ReadTemplate(
+                table, slices, ordering.isReversed(), partitionRowLimit, !restrictions.hasClusteringRelation());
+        var execution = new SelectExecution(request, store, template, collector, state);
+        if (restrictions.hasPartitionKey()) {
+            List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
+            execution.readPartitions(slices.isEmpty() ? List.of() : keys);
+        } else {
+            execution.scan(restrictions.evaluateTokenSpan(request));
+        }
+    }
+
+    private PartitionStore openStore(Request request) {
+        if (systemStore != null) {
+            return systemStore.get();
+        }
+        request.getSession().checkRight(table.getKeyspaceName(), Right.READ);
+        return new ReplicatedStore(request.getShard().getDataService(), request.getConsistency());
+    }
+
+    private record ReplicatedStore(DataService dataService, ConsistencyLevel consistency) implements PartitionStore {
+        @Override
+        public void read(ReadCommand command, RequestCallback<ReadResult> callback) {
+            dataService.read(command, consistency, callback);
+        }
+
+        @Override
+        public void listPartitions(ListCommand command, RequestCallback<PartitionPage> callback) {
+            dataService.listPartitions(command, consistency, callback);
+        }
+    }
+
+    private static int evaluateLimit(@Nullable Term term, Request request) {
+        if (term == null) {
+            return NO_LIMIT;
+        }
+        byte[] value = term.evaluate(request);
+        if (Wire.isUnset(value)) {
+            return NO_LIMIT;
+        }
+        if (value == null || value.length == 0 || Bytes.getInt(value, 0) <= 0) {
+            throw CqlException.invalid("LIMIT must be strictly positive");
+        }
+        return Bytes.getInt(value, 0);
+    }
+}

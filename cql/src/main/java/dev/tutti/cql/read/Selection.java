@@ -1,0 +1,101 @@
+package dev.tutti.cql.read;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.cql.execution.ColumnSpec;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.ResultMetadata;
+import dev.tutti.cql.parser.CqlParser.ExpressionContext;
+import dev.tutti.cql.parser.CqlParser.SelectContext;
+import dev.tutti.cql.parser.CqlParser.SelectorContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TableDefinition;
+import dev.tutti.cql.term.Term;
+import dev.tutti.cql.term.TermCompiler;
+import dev.tutti.cql.term.TypedTerm;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * The compiled selectors of a SELECT.
+ *
+ * @param terms one per result column; {@link #COUNT} stands for {@code COUNT(*)}
+ * @param referencedColumns the table's columns that the terms read
+ */
+record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedColumns) {
+    static final Term COUNT = _ -> Values.ofLong(0);
+
+    private static final int MAX_SELECTOR_COUNT = 2 * TableDefinition.MAX_COLUMN_COUNT;
+
+    static Selection compile(TermCompiler compiler, SelectContext select) {
+        Table table = compiler.getTable();
+        var referencedColumns = new LinkedHashSet<Column>();
+        var selectors = new ArrayList<TypedTerm>();
+        if (select.star != null) {
+            referencedColumns.addAll(table.getColumns());
+            for (Column column : table.getColumns()) {
+                selectors.add(new TypedTerm(new Term.ColumnValue(column), column.type(), column.name()));
+            }
+        }
+        for (SelectorContext selector : select.selector()) {
+            TypedTerm term = compileSelector(compiler.allowColumns(referencedColumns), selector.expression());
+            String name = selector.identifier() == null ? term.name() : Syntax.getName(selector.identifier());
+            selectors.add(new TypedTerm(term.term(), term.type(), name));
+        }
+        if (selectors.size() > MAX_SELECTOR_COUNT) {
+            throw CqlException.limitExceeded("Selector count", selectors.size(), MAX_SELECTOR_COUNT);
+        }
+        return new Selection(
+                selectors.stream().map(TypedTerm::term).toArray(Term[]::new),
+                new ResultMetadata(
+                        selectors.stream()
+                                .map(selector -> ColumnSpec.of(table, selector.name(), selector.type()))
+                                .toList(),
+                        computeVersion(table, referencedColumns, select.star != null)),
+                referencedColumns);
+    }
+
+    /** Table and column ids are never reused and drops only accumulate, so a changed layout never repeats a version. */
+    private static long computeVersion(Table table, Set<Column> columns, boolean isWildcard) {
+        int droppedCount = isWildcard ? table.getMetadata().droppedColumnIds().size() : 0;
+        long version = Bytes.combineHashes(table.getUuidHash(), droppedCount);
+        for (Column column : columns) {
+            version = Bytes.combineHashes(version, column.id());
+        }
+        return version;
+    }
+
+    private static TypedTerm compileSelector(TermCompiler compiler, ExpressionContext expression) {
+        String text = expression.getText();
+        if (text.equalsIgnoreCase("count(*)") || text.equalsIgnoreCase("count(1)")) {
+            return new TypedTerm(COUNT, NativeType.BIGINT, "count");
+        }
+        TypedTerm term = compiler.compileIfTyped(expression);
+        if (term == null) {
+            throw CqlException.invalid("Cannot infer the type of selector " + text + "; add a type hint such as (int)");
+        }
+        return term;
+    }
+
+    boolean hasCount() {
+        return Arrays.asList(terms).contains(COUNT);
+    }
+
+    /** Appends the current row's values. */
+    void writeRow(Request request, ByteWriter output, long maxOutputLength) {
+        for (Term term : terms) {
+            term.writeValue(request, output);
+            if (output.length() > maxOutputLength) {
+                throw CqlException.limitExceeded(
+                        "Use paging or select less: result size", output.length(), maxOutputLength);
+            }
+        }
+    }
+}

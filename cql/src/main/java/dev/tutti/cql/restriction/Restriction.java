@@ -1,0 +1,103 @@
+package dev.tutti.cql.restriction;
+
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.parser.CqlParser.SupportedRelationContext;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.term.Term;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.TupleType;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One relation on consecutive key columns.
+ *
+ * @param isTuple whether values are tuples, as in {@code (a, b) = (1, 2)}
+ * @param term the value, or for IN the list of values
+ */
+record Restriction(List<Column> columns, boolean isTuple, Operator operator, Term term) {
+    enum Operator {
+        EQUAL,
+        IN,
+        LESS,
+        LESS_OR_EQUAL,
+        GREATER,
+        GREATER_OR_EQUAL;
+
+        static Operator parse(SupportedRelationContext relation) {
+            return relation.IN() != null
+                    ? IN
+                    : switch (relation.comparison.getText()) {
+                        case "<" -> LESS;
+                        case "<=" -> LESS_OR_EQUAL;
+                        case ">" -> GREATER;
+                        case ">=" -> GREATER_OR_EQUAL;
+                        default -> EQUAL;
+                    };
+        }
+
+        boolean isBound() {
+            return this != EQUAL && this != IN;
+        }
+
+        boolean isLowerBound() {
+            return this == GREATER || this == GREATER_OR_EQUAL;
+        }
+
+        boolean isInclusive() {
+            return this != LESS && this != GREATER;
+        }
+
+        /** Returns whether both operators may restrict the same column: as its lower and upper bounds. */
+        boolean isCompatibleWith(Operator other) {
+            return isBound() && other.isBound() && isLowerBound() != other.isLowerBound();
+        }
+    }
+
+    static CqlType getValueType(List<Column> columns, boolean isTuple) {
+        return isTuple
+                ? new TupleType(columns.stream().map(Column::type).toList())
+                : columns.getFirst().type();
+    }
+
+    int getFirstPosition() {
+        return columns.getFirst().position();
+    }
+
+    /** Evaluates a relation other than IN into values, from the index of its first column's position. */
+    void evaluateInto(Request request, byte[][] values) {
+        copyInto(term.evaluateRequired(request, columns), values);
+    }
+
+    /** Returns the distinct values of an IN relation, in ascending order. */
+    Collection<byte[]> evaluateAlternatives(Request request) {
+        CqlType type = getValueType(columns, isTuple);
+        var alternatives = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
+        for (byte[] value : CollectionType.listOf(type).split(term.evaluateRequired(request, columns))) {
+            alternatives.putIfAbsent(type.toOrderedBytes(value), value);
+            Restrictions.checkKeyCount(alternatives.size());
+        }
+        return alternatives.values();
+    }
+
+    /** Stores one value of the relation at its columns' positions in values. */
+    void copyInto(byte[] value, byte[][] values) {
+        if (!isTuple) {
+            values[getFirstPosition()] = value;
+            return;
+        }
+        List<byte @Nullable []> components = ((TupleType) getValueType(columns, true)).split(value);
+        for (int index = 0; index < columns.size(); index++) {
+            byte[] component = index < components.size() ? components.get(index) : null;
+            if (component == null) {
+                throw CqlException.invalid("Invalid null value for " + columns.get(index));
+            }
+            values[getFirstPosition() + index] = component;
+        }
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tutti.cql.restriction;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cql.parser.CqlParser.ExpressionContext;
+import dev.tutti.cql.parser.CqlParser.InValuesContext;
+import dev.tutti.cql.parser.CqlParser.MarkerAtomContext;
+import dev.tutti.cql.parser.CqlParser.NestedRelationContext;
+import dev.tutti.cql.parser.CqlParser.RelationContext;
+import dev.tutti.cql.parser.CqlParser.RelationTargetContext;
+import dev.tutti.cql.parser.CqlParser.SupportedRelationContext;
+import dev.tutti.cql.parser.CqlParser.TupleAtomContext;
+import dev.tutti.cql.parser.CqlParser.WhereContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.term.Term;
+import dev.tutti.cql.term.TermCompiler;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.TupleType;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles a WHERE clause, and refuses those that would need filtering. */
+public final class RestrictionCompiler {
+    private final TermCompiler terms;
+    private final Table table;
+    private final List<Restriction> partitionKey = new ArrayList<>();
+    private final List<Restriction> token = new ArrayList<>();
+    private final List<Restriction> clustering = new ArrayList<>();
+
+    private RestrictionCompiler(TermCompiler terms) {
+        this.terms = terms;
+        table = terms.getTable();
+    }
+
+    public static Restrictions compile(TermCompiler terms, @Nullable WhereContext where) {
+        var compiler = new RestrictionCompiler(terms);
+        if (where != null) {
+            where.relation().forEach(compiler::addRelation);
+        }
+        return compiler.build();
+    }
+
+    /** Returns the restrictions that the key columns of an INSERT amount to. */
+    public static Restrictions compileEqualities(TermCompiler terms, Map<Column, Term> keyValues) {
+        var compiler = new RestrictionCompiler(terms);
+        keyValues.forEach((column, value) ->
+                compiler.add(new Restriction(List.of(column), false, Restriction.Operator.EQUAL, value)));
+        return compiler.build();
+    }
+
+    private void addRelation(RelationContext relation) {
+        switch (relation) {
+            case NestedRelationContext nested -> addRelation(nested.relation());
+            case SupportedRelationContext supported -> addSupportedRelation(supported);
+            default ->
+                throw CqlException.unsupported(
+                        "filtering with the operator " + relation.getChild(1).getText());
+        }
+    }
+
+    private void addSupportedRelation(SupportedRelationContext relation) {
+        RelationTargetContext target = relation.relationTarget();
+        var operator = Restriction.Operator.parse(relation);
+        List<Column> columns = target.identifier().stream()
+                .map(identifier -> table.requireColumn(Syntax.getName(identifier)))
+                .toList();
+        if (target.TOKEN() != null) {
+            addTokenRelation(relation, columns, operator);
+            return;
+        }
+        boolean isTuple = target.parenthesis != null;
+        for (int index = 0; index < columns.size(); index++) {
+            Column column = columns.get(index);
+            if (!column.kind().isPrimaryKey() || target.element != null) {
+                throw CqlException.unsupported("filtering or secondary indexes: cannot restrict " + target.getText());
+            }
+            if (isTuple
+                    && (column.kind() != ColumnKind.CLUSTERING
+                            || column.position() != columns.getFirst().position() + index)) {
+                throw CqlException.invalid("A multi-column relation needs consecutive clustering columns: " + columns);
+            }
+        }
+        Term term = operator == Restriction.Operator.IN
+                ? compileAlternatives(relation.inValues(), columns, isTuple)
+                : compileValue(relation.expression(), columns, isTuple);
+        add(new Restriction(columns, isTuple, operator, term));
+    }
+
+    private void addTokenRelation(
+            SupportedRelationContext relation, List<Column> columns, Restriction.Operator operator) {
+        if (operator == Restriction.Operator.IN) {
+            throw CqlException.syntax("IN cannot be used with the token function");
+        }
+        if (!columns.equals(table.getPartitionKey())) {
+            throw CqlException.invalid("The token function must be applied to " + table.getPartitionKey());
+        }
+        Term term = terms.compile(relation.expression(), "partition key token", NativeType.BIGINT);
+        addCompatible(token, new Restriction(columns, false, operator, term));
+    }
+
+    private Term compileAlternatives(InValuesContext values, List<Column> columns, boolean isTuple) {
+        CollectionType listType = CollectionType.listOf(Restriction.getValueType(columns, isTuple));
+        if (values.marker() != null) {
+            return terms.compile(values.marker(), "in(" + joinNames(columns) + ")", listType);
+        }
+        List<ExpressionContext> alternatives = values.expression();
+        Restrictions.checkKeyCount(alternatives.size());
+        return new Term.CollectionLiteral(
+                listType,
+                alternatives.stream()
+                        .map(value -> compileValue(value, columns, isTuple))
+                        .toList());
+    }
+
+    private Term compileValue(ExpressionContext value, List<Column> columns, boolean isTuple) {
+        CqlType type = Restriction.getValueType(columns, isTuple);
+        if (!isTuple) {
+            return terms.compile(value, joinNames(columns), type);
+        }
+        return switch (Syntax.getOnlyOperand(value).atom()) {
+            case MarkerAtomContext marker -> terms.compile(marker.marker(), "(" + joinNames(columns) + ")", type);
+            case TupleAtomContext tuple
+            when tuple.expression().size() == columns.size() ->
+                terms.compileTuple(
+                        tuple.expression(), index -> columns.get(index).name(), (TupleType) type);
+            case TupleAtomContext _ ->
+                throw CqlException.invalid("Expected a tuple with one value each for " + columns);
+            default -> throw CqlException.syntax("Expected a tuple for " + columns);
+        };
+    }
+
+    private static String joinNames(List<Column> columns) {
+        return columns.stream().map(Column::name).collect(Collectors.joining(","));
+    }
+
+    private void add(Restriction restriction) {
+        Column column = restriction.columns().getFirst();
+        if (column.kind() == ColumnKind.CLUSTERING) {
+            addCompatible(clustering, restriction);
+        } else if (restriction.operator().isBound()) {
+            throw CqlException.unsupported("filtering: only = and IN can restrict " + column + ", or use token()");
+        } else {
+            addCompatible(partitionKey, restriction);
+            if (restriction.operator() == Restriction.Operator.EQUAL) {
+                terms.getVariables().notePartitionKeyValue(table, column, restriction.term());
+            }
+        }
+    }
+
+    private static void addCompatible(List<Restriction> restrictions, Restriction added) {
+        for (Restriction existing : restrictions) {
+            boolean isOppositeBound = existing.getFirstPosition() == added.getFirstPosition()
+                    && existing.operator().isCompatibleWith(added.operator());
+            if (!isOppositeBound && !Collections.disjoint(existing.columns(), added.columns())) {
+                throw CqlException.invalid(added.columns() + " is restricted by more than one relation");
+            }
+        }
+        restrictions.add(added);
+    }
+
+    private Restrictions build() {
+        if (partitionKey.size() < table.getPartitionKey().size() && !(partitionKey.isEmpty() && clustering.isEmpty())) {
+            throw CqlException.unsupported(
+                    "filtering: all of the partition key " + table.getPartitionKey() + " must be given");
+        }
+        partitionKey.sort(Comparator.comparingInt(Restriction::getFirstPosition));
+        clustering.sort(Comparator.comparingInt(Restriction::getFirstPosition));
+        var equalities = new ArrayList<Restriction>();
+        var bounds = new ArrayList<Restriction>();
+        int position = 0;
+        for (Restriction restriction : clustering) {
+            if (restriction.getFirstPosition() != position) {
+                throw CqlException.unsupported("filtering: " + restriction.columns() + " cannot be restricted unless "
+                        + table.getClustering().get(position) + " is restricted by = or IN");
+            }
+            if (restriction.operator().isBound()) {
+                bounds.add(restriction);
+            } else {
+                equalities.add(restriction);
+                position += restriction.columns().size();
+            }
+        }
+        return new Restrictions(table, new KeyPrefix(partitionKey), token, new KeyPrefix(equalities), bounds);
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tutti.cql.restriction;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A compiled WHERE clause, which evaluates to partition keys or a token span, and to row slices. Immutable. */
+public final class Restrictions {
+    public static final int MAX_KEY_COUNT = 10_000;
+
+    private static final List<RowSlice> ALL_ROWS = List.of(RowSlice.ALL);
+
+    private final Table table;
+    private final KeyPrefix partitionKey;
+    private final List<Restriction> tokenRelations;
+    private final KeyPrefix clusteringPrefix;
+
+    /** At most one lower and one upper bound, which start at the column after clusteringPrefix. */
+    private final List<Restriction> clusteringBounds;
+
+    /** The tokens from first to last, both inclusive. */
+    public record TokenSpan(long first, long last) {
+        public boolean isEmpty() {
+            return first > last;
+        }
+    }
+
+    Restrictions(
+            Table table,
+            KeyPrefix partitionKey,
+            List<Restriction> tokenRelations,
+            KeyPrefix clusteringPrefix,
+            List<Restriction> clusteringBounds) {
+        this.table = table;
+        this.partitionKey = partitionKey;
+        this.tokenRelations = tokenRelations;
+        this.clusteringPrefix = clusteringPrefix;
+        this.clusteringBounds = clusteringBounds;
+    }
+
+    static void checkKeyCount(long keyCount) {
+        if (keyCount > MAX_KEY_COUNT) {
+            throw CqlException.limitExceeded("Key count of IN", keyCount, MAX_KEY_COUNT);
+        }
+    }
+
+    public boolean hasPartitionKey() {
+        return partitionKey.getColumnCount() > 0;
+    }
+
+    public boolean hasPartitionKeyIn() {
+        return partitionKey.hasIn();
+    }
+
+    public boolean hasTokenRelation() {
+        return !tokenRelations.isEmpty();
+    }
+
+    public boolean hasClusteringRelation() {
+        return clusteringPrefix.getColumnCount() > 0 || !clusteringBounds.isEmpty();
+    }
+
+    /** Returns whether = or IN restricts every clustering column. */
+    public boolean hasFullClustering() {
+        return clusteringPrefix.getColumnCount() == table.getClustering().size();
+    }
+
+    public boolean hasClusteringEquality(Column column) {
+        return clusteringPrefix.hasEquality(column);
+    }
+
+    /** Returns the distinct partition keys in ascending order of their values. Requires {@link #hasPartitionKey}. */
+    public List<PartitionKey> evaluatePartitionKeys(Request request) {
+        if (!partitionKey.hasIn() && tokenRelations.isEmpty()) {
+            return List.of(table.createPartitionKey(partitionKey.evaluateEqualities(request)));
+        }
+        TokenSpan span = evaluateTokenSpan(request);
+        return partitionKey.evaluateCombinations(request).stream()
+                .map(table::createPartitionKey)
+                .filter(key -> key.token() >= span.first() && key.token() <= span.last())
+                .toList();
+    }
+
+    public TokenSpan evaluateTokenSpan(Request request) {
+        long first = Long.MIN_VALUE;
+        long last = Long.MAX_VALUE;
+        for (Restriction relation : tokenRelations) {
+            byte[] value = relation.term().evaluateRequired(request, "token");
+            if (value.length == 0) {
+                throw CqlException.invalid("Invalid empty value for token");
+            }
+            long token = Bytes.getLong(value, 0);
+            Restriction.Operator operator = relation.operator();
+            boolean isEquality = operator == Restriction.Operator.EQUAL;
+            if (operator == Restriction.Operator.GREATER && token == Long.MAX_VALUE) {
+                return new TokenSpan(Long.MAX_VALUE, Long.MIN_VALUE);
+            }
+            if (isEquality || operator.isLowerBound()) {
+                first = operator.isInclusive() ? token : token + 1;
+            }
+            // As an upper bound the minimum token is the end of the ring, which is how scanners write the last range.
+            if (isEquality || (!operator.isLowerBound() && token != Long.MIN_VALUE)) {
+                last = operator.isInclusive() ? token : token - 1;
+            }
+        }
+        return new TokenSpan(first, last);
+    }
+
+    /** Returns the distinct row keys, or prefixes of row keys, that = and IN select, in ascending order. */
+    public List<byte[]> evaluateRowKeys(Request request) {
+        if (!clusteringPrefix.hasIn()) {
+            return List.of(table.createRowKey(clusteringPrefix.evaluateEqualities(request)));
+        }
+        return clusteringPrefix.evaluateCombinations(request).stream()
+                .map(table::createRowKey)
+                .sorted(Arrays::compareUnsigned)
+                .toList();
+    }
+
+    /** Returns the selected rows as ascending, disjoint and non-empty slices. */
+    public List<RowSlice> evaluateSlices(Request request) {
+        if (!hasClusteringRelation()) {
+            return ALL_ROWS;
+        }
+        List<byte[]> prefixes = evaluateRowKeys(request);
+        if (hasFullClustering()) {
+            return prefixes.size() == 1
+                    ? List.of(RowSlice.ofRow(prefixes.getFirst()))
+                    : prefixes.stream().map(RowSlice::ofRow).toList();
+        }
+        var bounds = new ArrayList<ClusteringBound>();
+        for (Restriction restriction : clusteringBounds) {
+            bounds.add(ClusteringBound.evaluate(restriction, request));
+        }
+        var slices = new ArrayList<RowSlice>();
+        long byteCount = 0;
+        int maxByteCount = request.getShard().getSettings().maxRequestBytes();
+        for (byte[] prefix : prefixes) {
+            List<RowSlice> selected = List.of(RowSlice.ofPrefix(prefix));
+            for (ClusteringBound bound : bounds) {
+                selected = bound.restrict(prefix, selected);
+            }
+            for (RowSlice slice : selected) {
+                slices.add(slice);
+                byteCount += slice.start().length + slice.end().length;
+            }
+            if (byteCount > maxByteCount) {
+                throw CqlException.limitExceeded("Total size of keys", byteCount, maxByteCount);
+            }
+        }
+        return slices;
+    }
+}

@@ -1,0 +1,14 @@
+package dev.tutti.cql.schema;
+
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+
+/** The read side of a {@link DataService}, which system tables provide too. */
+public interface PartitionStore {
+    void read(ReadCommand command, RequestCallback<ReadResult> callback);
+
+    void listPartitions(ListCommand command, RequestCallback<PartitionPage> callback);
+}

@@ -1,0 +1,7 @@
+package dev.tutti.cql.statement;
+
+import dev.tutti.cql.execution.Plan;
+import org.jspecify.annotations.Nullable;
+
+/** A plan with the values of its variables. */
+public record BoundStatement(Plan plan, byte[] @Nullable [] values) {}

@@ -1,0 +1,116 @@
+package dev.tutti.cql.statement;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.ResultMetadata;
+import dev.tutti.cql.parser.StatementTemplate;
+import dev.tutti.cql.protocol.CqlException;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's prepared statements, and the plans of its simple statements, each bounded by estimated size. An entry that
+ * was compiled for an earlier schema is recompiled on use. Thread-safe.
+ */
+public final class StatementCache {
+    private static final int ENTRY_OVERHEAD_BYTES = 1_000;
+    private static final int BYTES_PER_CHARACTER = 12;
+
+    /** A statement may take at most this fraction of a cache, so that it cannot evict all others. */
+    private static final int MIN_ENTRY_COUNT = 2;
+
+    private record TextKey(String text, @Nullable String sessionKeyspaceName) {}
+
+    private final StatementCompiler compiler;
+    private final long maxTextLength;
+    private final Cache<UUID, CompiledStatement> preparedStatements;
+    private final Cache<TextKey, CompiledStatement> simpleStatements;
+
+    public StatementCache(StatementCompiler compiler, long capacityBytes) {
+        this.compiler = compiler;
+        maxTextLength = capacityBytes / MIN_ENTRY_COUNT / BYTES_PER_CHARACTER;
+        preparedStatements = createCache(capacityBytes);
+        simpleStatements = createCache(capacityBytes);
+    }
+
+    private static <K> Cache<K, CompiledStatement> createCache(long capacityBytes) {
+        return Caffeine.newBuilder()
+                .maximumWeight(capacityBytes)
+                .<K, CompiledStatement>weigher((_, statement) -> ENTRY_OVERHEAD_BYTES
+                        + BYTES_PER_CHARACTER * statement.text().length()
+                        + statement.plan().getResultMetadata().getEncodedLength())
+                .executor(Runnable::run)
+                .build();
+    }
+
+    public CompiledStatement prepare(String text, @Nullable String sessionKeyspaceName) {
+        if (text.length() > maxTextLength) {
+            throw CqlException.limitExceeded("Length of a prepared statement", text.length(), maxTextLength);
+        }
+        CompiledStatement statement = compiler.compile(text, sessionKeyspaceName);
+        preparedStatements.put(statement.id().key(), statement);
+        return statement;
+    }
+
+    /** Returns the statement for the current schema, or null if the client has to prepare it. */
+    public @Nullable CompiledStatement findPrepared(UUID key) {
+        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        if (statement == null || statement.schemaEpoch() == compiler.getSchemaEpoch()) {
+            return statement;
+        }
+        CompiledStatement recompiled = prepare(statement.text(), statement.keyspaceName());
+        return recompiled.id().key().equals(key) ? recompiled : null;
+    }
+
+    /** Compiles a simple statement, or finds its plan, and binds the client's values or the statement's constants. */
+    public BoundStatement bindSimple(
+            String text, @Nullable String sessionKeyspaceName, byte[] @Nullable [] values, List<String> valueNames) {
+        BoundStatement bound = values.length == 0 ? tryBindTemplate(text, sessionKeyspaceName) : null;
+        if (bound != null) {
+            return bound;
+        }
+        CompiledStatement statement = getSimple(text, sessionKeyspaceName);
+        return new BoundStatement(statement.plan(), statement.bind(values, valueNames));
+    }
+
+    /** Returns null on any error, because only the original text yields the right one, or may be valid after all. */
+    private @Nullable BoundStatement tryBindTemplate(String text, @Nullable String sessionKeyspaceName) {
+        StatementTemplate template = StatementTemplate.extract(text);
+        if (template == null) {
+            return null;
+        }
+        try {
+            CompiledStatement statement = getSimple(template.text(), sessionKeyspaceName);
+            if (statement.variables().size() != template.literals().size()) {
+                return null;
+            }
+            var values = new byte[template.literals().size()][];
+            for (int index = 0; index < values.length; index++) {
+                values[index] = template.literals()
+                        .get(index)
+                        .toValue(statement.variables().get(index).type());
+            }
+            return new BoundStatement(statement.plan(), values);
+        } catch (CqlException _) {
+            return null;
+        }
+    }
+
+    private CompiledStatement getSimple(String text, @Nullable String sessionKeyspaceName) {
+        var key = new TextKey(text, sessionKeyspaceName);
+        CompiledStatement statement = simpleStatements.getIfPresent(key);
+        if (statement == null || statement.schemaEpoch() != compiler.getSchemaEpoch()) {
+            statement = compiler.compile(text, sessionKeyspaceName);
+            // Schema and role statements run once, and the latter may hold a password.
+            Plan plan = statement.plan();
+            boolean isReusable = plan.getKind() == RequestKind.WRITE || plan.getResultMetadata() != ResultMetadata.NONE;
+            if (isReusable && text.length() <= maxTextLength) {
+                simpleStatements.put(key, statement);
+            }
+        }
+        return statement;
+    }
+}

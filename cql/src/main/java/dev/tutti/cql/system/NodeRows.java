@@ -1,0 +1,91 @@
+package dev.tutti.cql.system;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The rows of system.local, system.peers and system.peers_v2 at one epoch. */
+public final class NodeRows {
+    private static final CollectionType TOKEN_SET = CollectionType.setOf(NativeType.TEXT);
+
+    private final ClusterMetadata metadata;
+    private final byte[] port;
+    private final byte[] schemaVersion;
+    private final Map<Integer, List<Long>> tokensByNodeId;
+
+    NodeRows(ClusterMetadata metadata, int clientPort) {
+        this.metadata = metadata;
+        port = Values.ofInt(clientPort);
+        schemaVersion = Values.ofUuid(metadata.getSchemaVersion());
+        tokensByNodeId = metadata.computeAdvertisedTokens();
+    }
+
+    /** Returns whether drivers are told of the node. They learn of a joining one once its tokens are final. */
+    public static boolean isAdvertised(NodeInfo node) {
+        return node.state() != NodeState.JOINING;
+    }
+
+    public static InetAddress getAddress(NodeInfo node) {
+        return InetAddress.ofLiteral(node.address());
+    }
+
+    Stream<Map<String, byte[]>> createLocalRows(int localNodeId) {
+        return Stream.ofNullable(metadata.getNode(localNodeId)).map(node -> {
+            Map<String, byte[]> row = createRow(node);
+            row.put("key", Values.ofText("local"));
+            row.put("bootstrapped", Values.ofText(isAdvertised(node) ? "COMPLETED" : "IN_PROGRESS"));
+            row.put("cluster_name", Values.ofText(metadata.getIdentity().name()));
+            row.put("cql_version", Values.ofText(SystemTables.CQL_VERSION));
+            row.put("native_protocol_version", Values.ofText(String.valueOf(Frame.VERSION)));
+            row.put("partitioner", Values.ofText("org.apache.cassandra.dht.Murmur3Partitioner"));
+            return row;
+        });
+    }
+
+    /** Omits nodes without tokens, for which drivers would log a warning. */
+    Stream<Map<String, byte[]>> createPeerRows(int localNodeId) {
+        return metadata.getNodes().stream()
+                .filter(node -> node.id() != localNodeId
+                        && isAdvertised(node)
+                        && !getTokens(node).isEmpty())
+                .map(this::createRow);
+    }
+
+    /**
+     * Returns the columns of all three tables. Every node shows the local schema version: a schema statement returns
+     * only when live nodes have its epoch, and some drivers would otherwise wait for nodes that are down.
+     */
+    private Map<String, byte[]> createRow(NodeInfo node) {
+        var row = new HashMap<String, byte[]>();
+        byte[] address = getAddress(node).getAddress();
+        Stream.of("peer", "rpc_address", "native_address", "broadcast_address", "listen_address")
+                .forEach(name -> row.put(name, address));
+        // Drivers use the internode ports only to identify nodes, so the client port stands in for them.
+        Stream.of("peer_port", "rpc_port", "native_port", "broadcast_port", "listen_port")
+                .forEach(name -> row.put(name, port));
+        row.put("host_id", Values.ofUuid(node.hostId()));
+        row.put("data_center", Values.ofText(metadata.getIdentity().dataCenter()));
+        row.put("rack", Values.ofText(node.rack()));
+        row.put("release_version", Values.ofText(SystemTables.RELEASE_VERSION));
+        row.put("schema_version", schemaVersion);
+        row.put(
+                "tokens",
+                TOKEN_SET.join(getTokens(node).stream()
+                        .map(token -> Values.ofText(token.toString()))
+                        .toList()));
+        return row;
+    }
+
+    private List<Long> getTokens(NodeInfo node) {
+        return tokensByNodeId.getOrDefault(node.id(), List.of());
+    }
+}

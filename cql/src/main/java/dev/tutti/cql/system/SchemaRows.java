@@ -1,0 +1,75 @@
+package dev.tutti.cql.system;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The rows of the system_schema tables. */
+final class SchemaRows {
+    private static final CollectionType TEXT_MAP = CollectionType.mapOf(NativeType.TEXT, NativeType.TEXT);
+    private static final byte[] TABLE_FLAGS =
+            CollectionType.setOf(NativeType.TEXT).join(List.of(Values.ofText("compound")));
+
+    private SchemaRows() {}
+
+    static Stream<Map<String, byte[]>> createKeyspaceRows(Catalog catalog) {
+        return catalog.getKeyspaceNames().stream()
+                .map(name -> Map.of(
+                        "keyspace_name", Values.ofText(name),
+                        "durable_writes", Values.ofBoolean(true),
+                        "replication", encodeMap(catalog.getReplication(name))));
+    }
+
+    static Stream<Map<String, byte[]>> createTableRows(Catalog catalog) {
+        return streamTables(catalog).map(table -> {
+            TableOptions options = table.getMetadata().options();
+            return Map.of(
+                    "keyspace_name", Values.ofText(table.getKeyspaceName()),
+                    "table_name", Values.ofText(table.getName()),
+                    "id", Values.ofUuid(table.getMetadata().uuid()),
+                    "flags", TABLE_FLAGS,
+                    "caching", encodeMap(Map.of("keys", "ALL", "rows_per_partition", "NONE")),
+                    "comment", Values.ofText(options.comment()),
+                    "default_time_to_live", Values.ofInt(options.defaultTtlSeconds()),
+                    "gc_grace_seconds", Values.ofInt(options.gcGraceSeconds()));
+        });
+    }
+
+    static Stream<Map<String, byte[]>> createColumnRows(Catalog catalog) {
+        return streamTables(catalog)
+                .flatMap(table -> table.getColumns().stream().map(column -> createColumnRow(table, column)));
+    }
+
+    private static Map<String, byte[]> createColumnRow(Table table, Column column) {
+        String order = column.isDescending() ? "desc" : "asc";
+        return Map.of(
+                "keyspace_name", Values.ofText(table.getKeyspaceName()),
+                "table_name", Values.ofText(table.getName()),
+                "column_name", Values.ofText(column.name()),
+                "column_name_bytes", Values.ofText(column.name()),
+                "clustering_order", Values.ofText(column.kind() == ColumnKind.CLUSTERING ? order : "none"),
+                "kind", Values.ofText(column.kind().name().toLowerCase(Locale.ROOT)),
+                "position", Values.ofInt(column.position()),
+                "type", Values.ofText(column.type().toString()));
+    }
+
+    private static Stream<Table> streamTables(Catalog catalog) {
+        return catalog.getKeyspaceNames().stream().flatMap(name -> catalog.getTables(name).stream());
+    }
+
+    private static byte[] encodeMap(Map<String, String> map) {
+        return TEXT_MAP.join(map.entrySet().stream()
+                .flatMap(entry -> Stream.of(entry.getKey(), entry.getValue()))
+                .map(Values::ofText)
+                .toList());
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tutti.cql.system;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cql.parser.CqlParser.CreateTableContext;
+import dev.tutti.cql.parser.CqlParser.TableNameContext;
+import dev.tutti.cql.parser.StatementParser;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TableDefinition;
+import dev.tutti.cql.types.Values;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** The definitions of the tables that drivers read, and their content, which is cached per epoch. Thread-safe. */
+public final class SystemTables {
+    /** The Cassandra release whose behaviour drivers are told to expect. */
+    static final String RELEASE_VERSION = "5.0.0";
+
+    public static final String CQL_VERSION = "3.4.7";
+
+    private static final String DEFINITIONS_RESOURCE = "system_tables.cql";
+    private static final List<Table> TABLES = loadDefinitions();
+
+    private record CachedContent(long epoch, SystemTableContent content) {}
+
+    private final ClusterService cluster;
+    private final int clientPort;
+    private final Map<Integer, CachedContent> contentByTableId = new ConcurrentHashMap<>();
+    private volatile Catalog catalog;
+
+    public SystemTables(ClusterService cluster, int clientPort) {
+        this.cluster = cluster;
+        this.clientPort = clientPort;
+        catalog = new Catalog(cluster.getMetadata(), TABLES);
+    }
+
+    /** Returns the catalog of the latest schema that this node has. */
+    public Catalog getCatalog() {
+        ClusterMetadata metadata = cluster.getMetadata();
+        Catalog current = catalog;
+        if (current.getSchemaEpoch() != Catalog.getSchemaEpoch(metadata)) {
+            current = new Catalog(metadata, TABLES);
+            catalog = current;
+        }
+        return current;
+    }
+
+    public PartitionStore getContent(Table table) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        CachedContent cached = contentByTableId.get(table.getId());
+        if (cached == null || cached.epoch() != metadata.getEpoch()) {
+            var content = new SystemTableContent(table);
+            createRows(table, metadata).forEach(content::addRow);
+            cached = new CachedContent(metadata.getEpoch(), content);
+            contentByTableId.put(table.getId(), cached);
+        }
+        return cached.content();
+    }
+
+    private Stream<Map<String, byte[]>> createRows(Table table, ClusterMetadata metadata) {
+        return switch (table.getKeyspaceName() + "." + table.getName()) {
+            case "system.local" -> new NodeRows(metadata, clientPort).createLocalRows(cluster.getLocalNodeId());
+            case "system.peers", "system.peers_v2" ->
+                new NodeRows(metadata, clientPort).createPeerRows(cluster.getLocalNodeId());
+            case "system_schema.keyspaces" -> SchemaRows.createKeyspaceRows(getCatalog());
+            case "system_schema.tables" -> SchemaRows.createTableRows(getCatalog());
+            case "system_schema.columns" -> SchemaRows.createColumnRows(getCatalog());
+            default -> Stream.of();
+        };
+    }
+
+    private static List<Table> loadDefinitions() {
+        try (var resource = requireNonNull(SystemTables.class.getResourceAsStream(DEFINITIONS_RESOURCE))) {
+            var tables = new ArrayList<Table>();
+            for (String text :
+                    new String(resource.readAllBytes(), UTF_8).strip().split(";", 0)) {
+                tables.add(createTable(
+                        -1 - tables.size(), StatementParser.parseStatement(text).createTable()));
+            }
+            return List.copyOf(tables);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private static Table createTable(int tableId, CreateTableContext statement) {
+        var columns = new ArrayList<ColumnMetadata>();
+        for (ColumnDefinition column : TableDefinition.parse(statement).columns()) {
+            long position = columns.stream()
+                    .filter(earlier -> earlier.kind() == column.kind())
+                    .count();
+            columns.add(new ColumnMetadata(
+                    ColumnMetadata.FIRST_ID + columns.size(),
+                    column.name(),
+                    column.kind(),
+                    column.kind().isPrimaryKey() ? (int) position : -1,
+                    column.type(),
+                    column.isDescending()));
+        }
+        TableNameContext name = statement.tableName();
+        var metadata = new TableMetadata(
+                tableId,
+                UUID.nameUUIDFromBytes(Values.ofText(name.getText())),
+                0,
+                Syntax.getName(name.name),
+                columns,
+                List.of(),
+                TableOptions.DEFAULT,
+                new GracePolicy(0, 0, Long.MIN_VALUE),
+                0);
+        return new Table(Syntax.getName(name.keyspace), metadata);
+    }
+}

@@ -1,0 +1,179 @@
+package dev.tutti.cql.term;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.AtomKind;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.RowView;
+import dev.tutti.cql.parser.CqlLexer;
+import dev.tutti.cql.parser.CqlParser.ExpressionContext;
+import dev.tutti.cql.parser.CqlParser.FunctionAtomContext;
+import dev.tutti.cql.parser.CqlParser.FunctionNameContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Temporals;
+import dev.tutti.cql.types.TimeUuids;
+import dev.tutti.cql.types.Values;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles one call of a built-in scalar function. */
+final class FunctionCompiler {
+    private final TermCompiler terms;
+    private final FunctionAtomContext call;
+    private final String name;
+    private final List<String> argumentNames = new ArrayList<>();
+
+    FunctionCompiler(TermCompiler terms, FunctionAtomContext call) {
+        this.terms = terms;
+        this.call = call;
+        FunctionNameContext function = call.functionName();
+        name = function.TOKEN() == null ? Syntax.getName(function.name) : "token";
+        if (function.keyspace != null && !Syntax.getName(function.keyspace).equals("system")) {
+            throw CqlException.unsupported("user-defined functions");
+        }
+    }
+
+    TypedTerm compile() {
+        return switch (name) {
+            case "token" -> createResult(compileToken(), NativeType.BIGINT);
+            case "now" -> compileGenerator(request -> request.getShard().generateTimeUuid(), NativeType.TIMEUUID);
+            case "uuid" -> compileGenerator(_ -> Values.ofUuid(UUID.randomUUID()), NativeType.UUID);
+            case "totimestamp", "to_timestamp" -> compileConversion(Values::ofLong, NativeType.TIMESTAMP);
+            case "mintimeuuid", "min_timeuuid" -> compileConversion(TimeUuids::createMinimum, NativeType.TIMEUUID);
+            case "maxtimeuuid", "max_timeuuid" -> compileConversion(TimeUuids::createMaximum, NativeType.TIMEUUID);
+            case "writetime" -> compileCellProperty(NativeType.BIGINT, (cell, _) -> Values.ofLong(cell.timestamp()));
+            case "ttl" -> compileCellProperty(NativeType.INT, FunctionCompiler::computeTtl);
+            default -> throw CqlException.unsupported("the function " + name);
+        };
+    }
+
+    private TypedTerm createResult(Term term, CqlType type) {
+        return new TypedTerm(term, type, "system." + name + "(" + String.join(", ", argumentNames) + ")");
+    }
+
+    private void checkArgumentCount(int expectedCount) {
+        if (call.expression().size() != expectedCount || call.star != null || call.type() != null) {
+            throw CqlException.invalid("Function " + name + " takes " + expectedCount + " arguments");
+        }
+    }
+
+    /** Compiles an argument, which has defaultType unless it has a type of its own. */
+    private TypedTerm compileArgument(int index, CqlType defaultType) {
+        ExpressionContext expression = call.expression(index);
+        TypedTerm argument = terms.compileIfTyped(expression);
+        if (argument == null) {
+            Term term = terms.compile(expression, "arg" + index + "(system." + name + ")", defaultType);
+            argument = new TypedTerm(term, defaultType, expression.getText());
+        }
+        argumentNames.add(argument.name());
+        return argument;
+    }
+
+    private byte @Nullable [] evaluateArgument(Term argument, Request request) {
+        byte[] value = argument.evaluate(request);
+        if (Wire.isUnset(value)) {
+            throw CqlException.invalid("Invalid unset value for an argument of a function");
+        }
+        return value;
+    }
+
+    private TypedTerm compileGenerator(Term generator, NativeType type) {
+        checkArgumentCount(0);
+        return createResult(generator, type);
+    }
+
+    private Term compileToken() {
+        List<Column> partitionKey = terms.getTable().getPartitionKey();
+        checkArgumentCount(partitionKey.size());
+        var arguments = new ArrayList<Term>();
+        for (Column column : partitionKey) {
+            TypedTerm argument = compileArgument(column.position(), column.type());
+            TermCompiler.checkAssignable(argument.type(), column.name(), column.type());
+            arguments.add(argument.term());
+        }
+        return request -> {
+            var values = new byte[arguments.size()][];
+            for (int index = 0; index < values.length; index++) {
+                byte[] value = evaluateArgument(arguments.get(index), request);
+                if (value == null) {
+                    return null;
+                }
+                values[index] = value;
+            }
+            byte[] key = Table.serializePartitionKey(values);
+            return Values.ofLong(key.length == 0 ? Long.MIN_VALUE : Tokens.computeToken(key));
+        };
+    }
+
+    /** Compiles a function of the milliseconds since 1970 of a timestamp, date or timeuuid. */
+    private TypedTerm compileConversion(LongFunction<byte[]> convert, NativeType resultType) {
+        checkArgumentCount(1);
+        boolean isUuidLiteral = call.expression(0).getStart().getType() == CqlLexer.UUID;
+        TypedTerm argument = compileArgument(0, isUuidLiteral ? NativeType.TIMEUUID : NativeType.TIMESTAMP);
+        CqlType type = argument.type();
+        if (type != NativeType.TIMEUUID && type != NativeType.DATE) {
+            TermCompiler.checkAssignable(type, "the argument of " + name, NativeType.TIMESTAMP);
+        }
+        Term term = request -> {
+            byte[] value = evaluateArgument(argument.term(), request);
+            return value == null || value.length == 0 ? null : convert.apply(toUnixMillis(value, type));
+        };
+        return createResult(term, resultType);
+    }
+
+    private static long toUnixMillis(byte[] value, CqlType type) {
+        return switch (type) {
+            case NativeType.TIMEUUID -> TimeUuids.getUnixMillis(value);
+            case NativeType.DATE -> Temporals.convertDateToMillis(Bytes.getInt(value, 0));
+            default -> Bytes.getLong(value, 0);
+        };
+    }
+
+    private interface CellProperty {
+        byte @Nullable [] compute(AtomCursor cell, long nowSeconds);
+    }
+
+    private static byte @Nullable [] computeTtl(AtomCursor cell, long nowSeconds) {
+        return cell.kind() == AtomKind.EXPIRING ? Values.ofInt((int) (cell.expirySeconds() - nowSeconds)) : null;
+    }
+
+    /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */
+    private TypedTerm compileCellProperty(NativeType type, CellProperty property) {
+        checkArgumentCount(1);
+        TypedTerm argument = terms.compileIfTyped(call.expression(0));
+        if (argument == null || !(argument.term() instanceof Term.ColumnValue(Column column))) {
+            throw CqlException.syntax("The argument of " + name + " must be a column");
+        }
+        if (column.kind().isPrimaryKey()) {
+            throw CqlException.invalid("Cannot use selection function " + name + " on PRIMARY KEY part " + column);
+        }
+        boolean isMultiCell = column.type().isMultiCell();
+        Term term = request -> {
+            RowView row = request.getShard().getRowView();
+            var items = new ByteWriter().writeInt(0);
+            int itemCount = 0;
+            for (AtomCursor cell = row.openCells(column); row.nextCell(column); itemCount++) {
+                byte[] value = property.compute(cell, request.getNowSeconds());
+                if (!isMultiCell) {
+                    return value;
+                }
+                Wire.writeBytes(items, value);
+            }
+            Bytes.putInt(items.array(), 0, itemCount);
+            return itemCount == 0 ? null : items.toByteArray();
+        };
+        return new TypedTerm(term, isMultiCell ? CollectionType.listOf(type) : type, name + "(" + column.name() + ")");
+    }
+}

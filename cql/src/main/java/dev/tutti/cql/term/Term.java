@@ -1,0 +1,96 @@
+package dev.tutti.cql.term;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A compiled expression. Immutable. */
+public interface Term {
+    /**
+     * Returns a valid value of the term's type, null, or {@linkplain Wire#isUnset unset}. Terms that refer to columns
+     * read the shard's {@link dev.tutti.cql.execution.RowView}.
+     */
+    byte @Nullable [] evaluate(Request request);
+
+    /** Appends the value as [bytes]. */
+    default void writeValue(Request request, ByteWriter output) {
+        Wire.writeBytes(output, evaluate(request));
+    }
+
+    /** Returns the value, refusing null and unset; subject names the term in the error. */
+    default byte[] evaluateRequired(Request request, Object subject) {
+        byte[] value = evaluate(request);
+        if (value == null || Wire.isUnset(value)) {
+            throw CqlException.invalid("Invalid " + (value == null ? "null" : "unset") + " value for " + subject);
+        }
+        return value;
+    }
+
+    /** A value that is known at compile time. */
+    record Constant(byte @Nullable [] value) implements Term {
+        @Override
+        public byte @Nullable [] evaluate(Request request) {
+            return value;
+        }
+    }
+
+    /** A bind marker. */
+    record Variable(int index, CqlType type) implements Term {
+        @Override
+        public byte @Nullable [] evaluate(Request request) {
+            byte[] value = request.getValue(index);
+            return value == null || Wire.isUnset(value) ? value : type.validate(value);
+        }
+    }
+
+    /** A column of the current row. */
+    record ColumnValue(Column column) implements Term {
+        @Override
+        public byte @Nullable [] evaluate(Request request) {
+            var output = new ByteWriter();
+            writeValue(request, output);
+            return Wire.readBytes(new ByteReader(output.array(), 0, output.length()));
+        }
+
+        @Override
+        public void writeValue(Request request, ByteWriter output) {
+            request.getShard().getRowView().writeValue(column, output);
+        }
+    }
+
+    /** A list, set or map literal, as its flat sequence of items. */
+    record CollectionLiteral(CollectionType type, List<Term> items) implements Term {
+        @Override
+        public byte[] evaluate(Request request) {
+            var values = new ArrayList<byte[]>(items.size());
+            for (Term item : items) {
+                values.add(item.evaluateRequired(request, type));
+            }
+            return type.join(values);
+        }
+    }
+
+    /** A tuple literal. */
+    record TupleLiteral(List<Term> components) implements Term {
+        @Override
+        public byte[] evaluate(Request request) {
+            var output = new ByteWriter();
+            for (Term component : components) {
+                byte[] value = component.evaluate(request);
+                if (Wire.isUnset(value)) {
+                    throw CqlException.invalid("Invalid unset value for a tuple component");
+                }
+                Wire.writeBytes(output, value);
+            }
+            return output.toByteArray();
+        }
+    }
+}

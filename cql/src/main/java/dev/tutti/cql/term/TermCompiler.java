@@ -1,0 +1,207 @@
+package dev.tutti.cql.term;
+
+import dev.tutti.cql.parser.CqlParser.AtomContext;
+import dev.tutti.cql.parser.CqlParser.BracedAtomContext;
+import dev.tutti.cql.parser.CqlParser.ColumnAtomContext;
+import dev.tutti.cql.parser.CqlParser.EntryContext;
+import dev.tutti.cql.parser.CqlParser.ExpressionContext;
+import dev.tutti.cql.parser.CqlParser.FunctionAtomContext;
+import dev.tutti.cql.parser.CqlParser.IntegerOrMarkerContext;
+import dev.tutti.cql.parser.CqlParser.ListAtomContext;
+import dev.tutti.cql.parser.CqlParser.LiteralAtomContext;
+import dev.tutti.cql.parser.CqlParser.MarkerAtomContext;
+import dev.tutti.cql.parser.CqlParser.MarkerContext;
+import dev.tutti.cql.parser.CqlParser.NullAtomContext;
+import dev.tutti.cql.parser.CqlParser.OperandContext;
+import dev.tutti.cql.parser.CqlParser.TupleAtomContext;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.parser.TypeResolver;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.Literal;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.TupleType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Type-checks and compiles the expressions of a statement on one table. */
+public final class TermCompiler {
+    private final Table table;
+    private final Variables variables;
+
+    /** Collects the columns that selectors refer to; null where columns are not allowed. */
+    private final @Nullable Set<Column> referencedColumns;
+
+    public TermCompiler(Table table, Variables variables) {
+        this(table, variables, null);
+    }
+
+    private TermCompiler(Table table, Variables variables, @Nullable Set<Column> referencedColumns) {
+        this.table = table;
+        this.variables = variables;
+        this.referencedColumns = referencedColumns;
+    }
+
+    /** Returns a compiler that also accepts columns, and adds those that it meets to columns. */
+    public TermCompiler allowColumns(Set<Column> columns) {
+        return new TermCompiler(table, variables, columns);
+    }
+
+    public Table getTable() {
+        return table;
+    }
+
+    public Variables getVariables() {
+        return variables;
+    }
+
+    /** Compiles a value of type for the receiver called name, after which anonymous markers are named. */
+    public Term compile(ExpressionContext expression, String name, CqlType type) {
+        return compile(Syntax.getOnlyOperand(expression), name, type);
+    }
+
+    public Term compile(OperandContext operand, String name, CqlType type) {
+        if (operand.type() == null) {
+            return compileAtom(operand.atom(), name, type);
+        }
+        CqlType hintedType = TypeResolver.resolve(operand.type());
+        checkAssignable(hintedType, name, type);
+        return compileAtom(operand.atom(), name, hintedType instanceof NativeType ? hintedType : type);
+    }
+
+    public Term compile(MarkerContext marker, String name, CqlType type) {
+        return variables.declare(marker, table, name, type);
+    }
+
+    public Term compile(IntegerOrMarkerContext number, String name, NativeType type) {
+        return number.marker() == null
+                ? new Term.Constant(new Literal(Literal.Kind.INTEGER, number.getText()).toValue(type))
+                : compile(number.marker(), name, type);
+    }
+
+    /** Compiles a column, a function call or a value with a type hint; returns null for other expressions. */
+    public @Nullable TypedTerm compileIfTyped(ExpressionContext expression) {
+        OperandContext operand = Syntax.getOnlyOperand(expression);
+        if (operand.type() == null) {
+            return compileAtomIfTyped(operand.atom());
+        }
+        CqlType type = TypeResolver.resolve(operand.type());
+        return new TypedTerm(compileAtom(operand.atom(), "[selection]", type), type, operand.getText());
+    }
+
+    private @Nullable TypedTerm compileAtomIfTyped(AtomContext atom) {
+        if (atom instanceof FunctionAtomContext call) {
+            return new FunctionCompiler(this, call).compile();
+        }
+        if (!(atom instanceof ColumnAtomContext reference)) {
+            return null;
+        }
+        if (referencedColumns == null) {
+            throw CqlException.syntax("Expected a value instead of " + atom.getText());
+        }
+        Column column = table.requireColumn(Syntax.getName(reference.identifier()));
+        if (reference.subscript != null) {
+            throw CqlException.unsupported("selecting a collection's element");
+        }
+        referencedColumns.add(column);
+        return new TypedTerm(new Term.ColumnValue(column), column.type(), column.name());
+    }
+
+    private Term compileAtom(AtomContext atom, String name, CqlType type) {
+        TypedTerm typed = compileAtomIfTyped(atom);
+        if (typed != null) {
+            checkAssignable(typed.type(), name, type);
+            return typed.term();
+        }
+        return switch (atom) {
+            case LiteralAtomContext constant -> compileConstant(constant, name, type);
+            case NullAtomContext _ -> new Term.Constant(null);
+            case MarkerAtomContext marker -> compile(marker.marker(), name, type);
+            case TupleAtomContext tuple
+            when type instanceof TupleType tupleType ->
+                compileTuple(tuple.expression(), index -> name + "[" + index + "]", tupleType);
+            case TupleAtomContext parenthesized
+            when parenthesized.expression().size() == 1 -> compile(parenthesized.expression(0), name, type);
+            case ListAtomContext list
+            when type instanceof CollectionType listType && listType.kind() == CollectionType.Kind.LIST ->
+                compileCollection(list.expression(), name, listType);
+            case BracedAtomContext braced
+            when type instanceof CollectionType collection && collection.kind() != CollectionType.Kind.LIST ->
+                compileCollection(flattenEntries(braced, name, collection), name, collection);
+            default -> throw CqlException.invalid("Invalid literal for " + name + " of type " + type);
+        };
+    }
+
+    private static Term compileConstant(LiteralAtomContext constant, String name, CqlType type) {
+        try {
+            return new Term.Constant(Syntax.getLiteral(constant.literal()).toValue(type));
+        } catch (CqlException exception) {
+            throw CqlException.invalid("Invalid value for " + name + ": " + exception.getMessage());
+        }
+    }
+
+    /** Compiles a tuple literal, whose component at an index is named by getName. */
+    public Term compileTuple(List<ExpressionContext> components, IntFunction<String> getName, TupleType type) {
+        if (components.size() > type.componentTypes().size()) {
+            throw CqlException.invalid("A tuple of " + components.size() + " components is not a " + type);
+        }
+        return new Term.TupleLiteral(IntStream.range(0, components.size())
+                .mapToObj(index -> compile(
+                        components.get(index),
+                        getName.apply(index),
+                        type.componentTypes().get(index)))
+                .toList());
+    }
+
+    private static List<ExpressionContext> flattenEntries(BracedAtomContext braced, String name, CollectionType type) {
+        var items = new ArrayList<ExpressionContext>();
+        for (EntryContext entry : braced.entry()) {
+            if (entry.expression().size() != braced.entry(0).expression().size()) {
+                throw CqlException.syntax("A literal mixes set elements and map entries");
+            }
+            items.addAll(entry.expression());
+        }
+        if (items.size() != braced.entry().size() * type.itemTypes().size()) {
+            throw CqlException.invalid("Invalid literal for " + name + " of type " + type);
+        }
+        return items;
+    }
+
+    private Term compileCollection(List<ExpressionContext> items, String name, CollectionType type) {
+        var terms = new ArrayList<Term>();
+        for (ExpressionContext item : items) {
+            boolean isMapKey = type.kind() == CollectionType.Kind.MAP && terms.size() % 2 == 0;
+            terms.add(compile(item, (isMapKey ? "key(" : "value(") + name + ")", type.getItemType(terms.size())));
+        }
+        if (terms.contains(new Term.Constant(null))) {
+            throw CqlException.invalid("null is not supported inside collections");
+        }
+        return new Term.CollectionLiteral(type, terms);
+    }
+
+    /** Accepts a source type whose values are all values of the receiver's type, as Cassandra does. */
+    static void checkAssignable(CqlType source, String name, CqlType receiver) {
+        boolean isAssignable = source.freeze().equals(receiver.freeze())
+                || switch (receiver) {
+                    case NativeType.BLOB -> true;
+                    case NativeType.UUID -> source == NativeType.TIMEUUID;
+                    case NativeType.TEXT -> source == NativeType.ASCII;
+                    case NativeType.BIGINT -> source == NativeType.TIMESTAMP;
+                    case NativeType.TIMESTAMP -> source == NativeType.BIGINT;
+                    case NativeType.VARINT ->
+                        source == NativeType.INT || source == NativeType.BIGINT || source == NativeType.TIMESTAMP;
+                    default -> false;
+                };
+        if (!isAssignable) {
+            throw CqlException.invalid(
+                    "Cannot assign a value of type " + source + " to " + name + " of type " + receiver);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tutti.cql.write;
+
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.parser.CqlParser.BatchContext;
+import dev.tutti.cql.parser.CqlParser.ModificationContext;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.term.Compilation;
+import java.util.List;
+
+/** A BEGIN BATCH statement. */
+public final class BatchPlan implements Plan {
+    public static final String DESCRIPTION = "BATCH";
+
+    private static final int MAX_STATEMENT_COUNT = 10_000;
+
+    private final Failures.WriteType writeType;
+    private final WriteAttributes attributes;
+    private final List<ModificationPlan> statements;
+
+    private BatchPlan(Failures.WriteType writeType, WriteAttributes attributes, List<ModificationPlan> statements) {
+        this.writeType = writeType;
+        this.attributes = attributes;
+        this.statements = statements;
+    }
+
+    public static void checkStatementCount(int statementCount) {
+        if (statementCount > MAX_STATEMENT_COUNT) {
+            throw CqlException.limitExceeded("Statement count of a batch", statementCount, MAX_STATEMENT_COUNT);
+        }
+    }
+
+    public static Plan compile(Compilation compilation, BatchContext batch) {
+        if (batch.COUNTER() != null) {
+            throw CqlException.unsupported("counter batches");
+        }
+        List<ModificationContext> modifications = batch.modification();
+        checkStatementCount(modifications.size());
+        if (modifications.isEmpty()) {
+            return Request::completeWithVoid;
+        }
+        List<ModificationPlan> statements = modifications.stream()
+                .map(modification -> ModificationCompiler.compile(compilation, modification))
+                .toList();
+        WriteAttributes attributes = WriteAttributes.compile(
+                compilation.createTermCompiler(statements.getFirst().getTable()), batch.using());
+        if (attributes.ttl() != null) {
+            throw CqlException.invalid("A TTL must be set on each statement, not on the batch");
+        }
+        if (attributes.timestamp() != null && statements.stream().anyMatch(ModificationPlan::hasTimestamp)) {
+            throw CqlException.invalid("The timestamp must be set either on the batch or on its statements");
+        }
+        var writeType = batch.UNLOGGED() == null ? Failures.WriteType.BATCH : Failures.WriteType.UNLOGGED_BATCH;
+        return new BatchPlan(writeType, attributes, statements);
+    }
+
+    @Override
+    public RequestKind getKind() {
+        return RequestKind.WRITE;
+    }
+
+    @Override
+    public String getDescription() {
+        return DESCRIPTION;
+    }
+
+    @Override
+    public void execute(Request request) {
+        var write = new WriteExecution(request, writeType);
+        long timestamp = attributes.evaluateTimestamp(request, write.getDefaultTimestamp());
+        for (ModificationPlan statement : statements) {
+            statement.addMutations(request, timestamp, write);
+        }
+        write.start();
+    }
+}

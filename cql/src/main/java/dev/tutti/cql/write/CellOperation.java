@@ -1,0 +1,100 @@
+package dev.tutti.cql.write;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.term.Term;
+import dev.tutti.cql.types.CollectionType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One assignment or deletion within a row. It writes its atoms in ascending order of path. Immutable. */
+sealed interface CellOperation {
+    Column column();
+
+    void write(Request request, CellWriter cells);
+
+    /** Appends atoms with one statement's timestamp and expiry to the current row. */
+    record CellWriter(RowListWriter rows, long timestamp, long expirySeconds) {
+        /** Writes a cell, or its tombstone if value is null. */
+        void writeCell(int columnId, byte @Nullable [] path, byte @Nullable [] value) {
+            if (value == null) {
+                rows.writeTombstone(columnId, path, timestamp);
+            } else {
+                rows.writeCell(columnId, path, timestamp, expirySeconds, value, 0, value.length);
+            }
+        }
+
+        void writeElements(Column column, byte[] collection) {
+            var type = (CollectionType) column.type();
+            List<byte[]> items = type.split(collection);
+            boolean isMap = type.kind() == CollectionType.Kind.MAP;
+            for (int index = 0; index < items.size(); index += isMap ? 2 : 1) {
+                writeCell(
+                        column.id(), createPath(column, items.get(index)), isMap ? items.get(index + 1) : Bytes.EMPTY);
+            }
+        }
+    }
+
+    private static byte[] createPath(Column column, byte[] element) {
+        if (element.length > Wire.MAX_SHORT_LENGTH) {
+            throw CqlException.limitExceeded("Set element or map key length", element.length, Wire.MAX_SHORT_LENGTH);
+        }
+        return ((CollectionType) column.type()).getKeyType().toOrderedBytes(element);
+    }
+
+    /** Sets a column that is one cell; with null, deletes any column. */
+    record SetCell(Column column, Term term) implements CellOperation {
+        @Override
+        public void write(Request request, CellWriter cells) {
+            byte[] value = term.evaluate(request);
+            if (!Wire.isUnset(value)) {
+                cells.writeCell(column.id(), null, value);
+            }
+        }
+    }
+
+    /** Adds elements to a set or map. If it replaces the old ones, a tombstone just below the timestamp deletes them. */
+    record AddElements(Column column, Term term, boolean isReplacing) implements CellOperation {
+        @Override
+        public void write(Request request, CellWriter cells) {
+            byte[] value = term.evaluate(request);
+            if (Wire.isUnset(value)) {
+                return;
+            }
+            if (isReplacing) {
+                cells.rows().writeTombstone(column.id(), null, cells.timestamp() - 1);
+            }
+            if (value != null) {
+                cells.writeElements(column, value);
+            }
+        }
+    }
+
+    /** Removes the set elements or map keys in a set. */
+    record RemoveElements(Column column, CollectionType setType, Term term) implements CellOperation {
+        @Override
+        public void write(Request request, CellWriter cells) {
+            byte[] value = term.evaluate(request);
+            if (value != null && !Wire.isUnset(value)) {
+                setType.split(value)
+                        .forEach(element -> cells.writeCell(column.id(), createPath(column, element), null));
+            }
+        }
+    }
+
+    /** Sets one entry of a map; with null, removes an entry or a set element. */
+    record SetElement(Column column, Term key, Term term) implements CellOperation {
+        @Override
+        public void write(Request request, CellWriter cells) {
+            byte[] path = createPath(column, key.evaluateRequired(request, "an element's key"));
+            byte[] value = term.evaluate(request);
+            if (!Wire.isUnset(value)) {
+                cells.writeCell(column.id(), path, value);
+            }
+        }
+    }
+}

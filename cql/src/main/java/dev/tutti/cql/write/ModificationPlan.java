@@ -1,0 +1,171 @@
+package dev.tutti.cql.write;
+
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+
+/** An INSERT, UPDATE or DELETE. */
+public final class ModificationPlan implements Plan {
+    /** What the statement does to each row that it selects, besides its cell operations. */
+    enum RowEffect {
+        NONE,
+        INSERT,
+        DELETE
+    }
+
+    private final Table table;
+    private final String description;
+    private final Restrictions restrictions;
+    private final WriteAttributes attributes;
+    private final RowEffect rowEffect;
+
+    /**
+     * The operations in groups, each ascending by column and with at most one per column, so that a group writes a
+     * valid row by itself. Only repeated operations on a column make a second group.
+     */
+    private final CellOperation[][] staticGroups;
+
+    private final CellOperation[][] regularGroups;
+
+    ModificationPlan(
+            Table table,
+            String verb,
+            Restrictions restrictions,
+            WriteAttributes attributes,
+            RowEffect rowEffect,
+            List<CellOperation> operations) {
+        this.table = table;
+        this.restrictions = restrictions;
+        this.attributes = attributes;
+        this.rowEffect = rowEffect;
+        description = verb + " " + table;
+        staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
+        regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
+    }
+
+    private static CellOperation[][] groupOperations(
+            List<CellOperation> operations, ColumnKind kind, boolean needsGroup) {
+        var groups = new ArrayList<List<CellOperation>>();
+        if (needsGroup) {
+            groups.add(new ArrayList<>());
+        }
+        var countsByColumnId = new HashMap<Integer, Integer>();
+        operations.stream()
+                .filter(operation -> operation.column().kind() == kind)
+                .sorted(Comparator.comparingInt(operation -> operation.column().id()))
+                .forEachOrdered(operation -> {
+                    int groupCount = countsByColumnId.merge(operation.column().id(), 1, Integer::sum);
+                    if (groups.size() < groupCount) {
+                        groups.add(new ArrayList<>());
+                    }
+                    groups.get(groupCount - 1).add(operation);
+                });
+        return groups.stream().map(group -> group.toArray(CellOperation[]::new)).toArray(CellOperation[][]::new);
+    }
+
+    @Override
+    public RequestKind getKind() {
+        return RequestKind.WRITE;
+    }
+
+    @Override
+    public String getDescription() {
+        return description;
+    }
+
+    Table getTable() {
+        return table;
+    }
+
+    boolean hasTimestamp() {
+        return attributes.timestamp() != null;
+    }
+
+    @Override
+    public void execute(Request request) {
+        var write = new WriteExecution(request, Failures.WriteType.SIMPLE);
+        addMutations(request, write.getDefaultTimestamp(), write);
+        write.start();
+    }
+
+    /** Evaluates the statement with the request's current values, and adds what it writes to write. */
+    public void addMutations(Request request, long defaultTimestamp, WriteExecution write) {
+        request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
+        List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
+        var cells = new CellOperation.CellWriter(
+                request.getShard().getRowWriter(),
+                attributes.evaluateTimestamp(request, defaultTimestamp),
+                attributes.evaluateExpirySeconds(
+                        request, table.getMetadata().options().defaultTtlSeconds()));
+        for (int index = 0; index < keys.size(); index++) {
+            PartitionKey key = keys.get(index);
+            if (rowEffect == RowEffect.DELETE && !restrictions.hasClusteringRelation()) {
+                addRow(request, write, key, RowKeys.getPartitionTombstoneKey(), regularGroups, rowEffect, cells);
+            } else if (rowEffect == RowEffect.DELETE && !restrictions.hasFullClustering()) {
+                for (RowSlice slice : restrictions.evaluateSlices(request)) {
+                    addRow(
+                            request,
+                            write,
+                            key,
+                            RowKeys.createRangeTombstoneKey(slice),
+                            regularGroups,
+                            rowEffect,
+                            cells);
+                }
+            } else {
+                addSelectedRows(request, write, key, cells);
+            }
+        }
+    }
+
+    private void addSelectedRows(
+            Request request, WriteExecution write, PartitionKey key, CellOperation.CellWriter cells) {
+        List<byte[]> rowKeys = restrictions.evaluateRowKeys(request);
+        if (!rowKeys.isEmpty()) {
+            addRow(request, write, key, RowKeys.getStaticKey(), staticGroups, RowEffect.NONE, cells);
+        }
+        for (int index = 0; index < rowKeys.size(); index++) {
+            addRow(request, write, key, rowKeys.get(index), regularGroups, rowEffect, cells);
+        }
+    }
+
+    private static void addRow(
+            Request request,
+            WriteExecution write,
+            PartitionKey key,
+            byte[] rowKey,
+            CellOperation[][] groups,
+            RowEffect effect,
+            CellOperation.CellWriter cells) {
+        RowListWriter rows = cells.rows();
+        for (CellOperation[] group : groups) {
+            rows.output().clear();
+            rows.beginRow(rowKey);
+            if (effect == RowEffect.INSERT) {
+                cells.writeCell(Atoms.ROW_MARKER_COLUMN, null, Bytes.EMPTY);
+            } else if (effect == RowEffect.DELETE) {
+                cells.writeCell(Atoms.ROW_TOMBSTONE_COLUMN, null, null);
+            }
+            for (CellOperation operation : group) {
+                operation.write(request, cells);
+            }
+            rows.endRow();
+            write.add(key, rows.output().toByteArray());
+        }
+    }
+}

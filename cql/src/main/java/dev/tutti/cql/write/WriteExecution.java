@@ -1,0 +1,145 @@
+package dev.tutti.cql.write;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.cql.execution.Failures;
+import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.QueryOptions;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects the rows that one request writes, sends them as one mutation per partition, and answers the request. Once
+ * any mutation may have been applied, every failure is reported as an unknown outcome. Confined to the shard's loop.
+ */
+public final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
+    private static final int MAX_IN_FLIGHT_MUTATION_COUNT = 256;
+
+    /** Bounds the work of statements whose IN relations multiply. */
+    private static final int MAX_ROW_COUNT = 100_000;
+
+    /** The encoded rows may be this many times as large as the largest request. */
+    private static final long MAX_EXPANSION = 2;
+
+    private final Request request;
+    private final Failures.WriteType writeType;
+    private final ConsistencyLevel consistency;
+    private final List<Mutation> mutations = new ArrayList<>(1);
+    private int rowCount;
+    private long byteCount;
+    private int sentCount;
+    private int answeredCount;
+    private boolean isSending;
+    private boolean mayBeApplied;
+    private @Nullable RequestFailure failure;
+
+    public WriteExecution(Request request, Failures.WriteType writeType) {
+        this.request = request;
+        this.writeType = writeType;
+        consistency = request.getConsistency();
+    }
+
+    /** Returns the timestamp for statements without USING TIMESTAMP. Call once, so that a batch shares it. */
+    public long getDefaultTimestamp() {
+        long timestamp = request.getOptions().timestampMicros();
+        return timestamp == QueryOptions.NO_TIMESTAMP
+                ? request.getShard().getDataService().generateTimestamp()
+                : timestamp;
+    }
+
+    /** Adds a row list of at most one row. */
+    void add(PartitionKey key, byte[] rows) {
+        byteCount += key.bytes().length + rows.length;
+        long maxByteCount = MAX_EXPANSION * request.getShard().getSettings().maxRequestBytes();
+        if (byteCount > maxByteCount) {
+            throw CqlException.limitExceeded("Size of written rows", byteCount, maxByteCount);
+        }
+        if (++rowCount > MAX_ROW_COUNT) {
+            throw CqlException.limitExceeded("Count of written rows", rowCount, MAX_ROW_COUNT);
+        }
+        if (rows.length > 0) {
+            mutations.add(new Mutation(key, rows));
+        }
+    }
+
+    /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
+    public void start() {
+        if (mutations.size() > 1) {
+            mergeByPartition();
+            request.admit((int) byteCount);
+        }
+        if (writeType == Failures.WriteType.BATCH && mutations.size() > 1) {
+            throw CqlException.unsupported("logged batches over several partitions (this one has " + mutations.size()
+                    + "): use an UNLOGGED batch, which is atomic per partition");
+        }
+        sendMutations();
+    }
+
+    private void mergeByPartition() {
+        var rowListsByKey = new LinkedHashMap<PartitionKey, List<byte[]>>();
+        for (Mutation mutation : mutations) {
+            rowListsByKey
+                    .computeIfAbsent(mutation.key(), _ -> new ArrayList<>())
+                    .add(mutation.rows());
+        }
+        mutations.clear();
+        RowMerger merger = request.getShard().getRowMerger();
+        rowListsByKey.forEach((key, rowLists) -> mutations.add(new Mutation(key, merger.mergeRowLists(rowLists))));
+    }
+
+    private void sendMutations() {
+        if (isSending) {
+            return;
+        }
+        // Callbacks may run inside write(); this loop then continues in their place, in constant stack.
+        isSending = true;
+        while (failure == null
+                && sentCount < mutations.size()
+                && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
+            request.getShard().getDataService().write(mutations.get(sentCount++), consistency, this);
+        }
+        isSending = false;
+        if (answeredCount == sentCount) {
+            respond();
+        }
+    }
+
+    @Override
+    public void onSuccess(WriteAcknowledgement acknowledgement) {
+        answeredCount++;
+        mayBeApplied = true;
+        sendMutations();
+    }
+
+    @Override
+    public void onFailure(RequestFailure newFailure) {
+        answeredCount++;
+        mayBeApplied |= newFailure.isOutcomeUnknown();
+        if (failure == null || newFailure.isOutcomeUnknown()) {
+            failure = newFailure;
+        }
+        sendMutations();
+    }
+
+    private void respond() {
+        if (failure == null) {
+            request.completeWithVoid();
+            return;
+        }
+        RequestFailure reported = failure;
+        if (mayBeApplied && !failure.isOutcomeUnknown()) {
+            int requiredCount = failure instanceof RequestFailure.Unavailable refusal ? refusal.requiredCount() : 1;
+            reported = new RequestFailure.Failed(
+                    requiredCount, 0, 1, "some partitions were written and one was refused: " + failure.message());
+        }
+        request.fail(Failures.toWriteError(request, reported, writeType));
+    }
+}
