@@ -1,7 +1,15 @@
 package dev.tutti.bench;
 
+import dev.tutti.bench.command.BreadthCommand;
+import dev.tutti.bench.command.CheckCommand;
+import dev.tutti.bench.command.DeletesCommand;
+import dev.tutti.bench.command.DivergenceCommand;
 import dev.tutti.bench.command.HeadlineCommand;
+import dev.tutti.bench.command.OutageCommand;
+import dev.tutti.bench.command.OverloadCommand;
+import dev.tutti.bench.command.RecordCommand;
 import dev.tutti.bench.command.SteadyCommand;
+import dev.tutti.bench.command.TombstonesCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -12,7 +20,17 @@ import picocli.CommandLine.Command;
         sortOptions = false,
         showDefaultValues = true,
         abbreviateSynopsis = true,
-        subcommands = {HeadlineCommand.class})
+        subcommands = {
+            HeadlineCommand.class,
+            OutageCommand.class,
+            DivergenceCommand.class,
+            DeletesCommand.class,
+            TombstonesCommand.class,
+            OverloadCommand.class,
+            BreadthCommand.class,
+            RecordCommand.class,
+            CheckCommand.class
+        })
 public final class BenchCommand extends SteadyCommand {
     /** Runs the command without the rest of Tutti on the class path. */
     public static void main(String[] arguments) {

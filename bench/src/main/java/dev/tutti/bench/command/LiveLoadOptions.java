@@ -3,6 +3,7 @@ package dev.tutti.bench.command;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.scenario.LiveLoad;
 import java.time.Duration;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The command-line form of {@link LiveLoad}. */
@@ -10,7 +11,7 @@ final class LiveLoadOptions {
     @Option(
             names = "--rate",
             required = true,
-            showDefaultValue = picocli.CommandLine.Help.Visibility.NEVER,
+            showDefaultValue = Visibility.NEVER,
             description = "Offered operations per second.")
     double rate;
 

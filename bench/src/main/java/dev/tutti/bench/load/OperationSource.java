@@ -1,6 +1,6 @@
 package dev.tutti.bench.load;
 
-/** Chooses and sends requests through one session. Confined to that session's sender thread. */
+/** Chooses and sends requests through one session. Not thread-safe. */
 @FunctionalInterface
 public interface OperationSource {
     /** Sends the next request without blocking. */

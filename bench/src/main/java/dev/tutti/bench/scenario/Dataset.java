@@ -1,6 +1,7 @@
 package dev.tutti.bench.scenario;
 
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.workload.DistinctRows;
 import dev.tutti.bench.workload.RowStore;
 import dev.tutti.bench.workload.Table;
 import dev.tutti.bench.workload.WorkloadSettings;
@@ -10,12 +11,25 @@ import java.util.List;
 
 /** The data that a scenario works on: the live workload, and further tables on demand. */
 public record Dataset(WorkloadSettings settings, ZoltWorkload workload, TableFactory tables) {
+    static final Duration DEFAULT_GRACE_PERIOD = Duration.ofDays(10);
+    static final int SMALL_PARTITION_ROWS = 10;
+
     /** Creates a table and returns one store per session for it. */
     public interface TableFactory {
         List<RowStore> createStores(Table table, Duration gracePeriod);
     }
 
-    public List<OperationSource> createLiveSources() {
+    DistinctRows createRows(BenchRun run, Table table, Duration gracePeriod, long rowCount, int rowsPerPartition) {
+        return new DistinctRows(
+                tables.createStores(table, gracePeriod),
+                table,
+                settings,
+                rowCount,
+                rowsPerPartition,
+                run.getViolations());
+    }
+
+    List<OperationSource> createLiveSources() {
         return workload.createSources(settings.writeShare());
     }
 }

@@ -1,0 +1,27 @@
+package dev.tutti.bench.command;
+
+import dev.tutti.bench.scenario.Backlog;
+import dev.tutti.bench.scenario.CatchUpScenario;
+import dev.tutti.bench.scenario.LiveLoad;
+import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.Scenario;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** A {@link CatchUpScenario} with a given number of missed writes. */
+@Command(name = "outage", description = "Nodes miss many writes, then rejoin under live load.")
+public final class OutageCommand extends FaultCommand {
+    @Option(names = "--missed-writes", description = "Writes sent at full speed while the nodes are down.")
+    long writeCount = 140_000_000;
+
+    @Option(
+            names = "--distinct",
+            description = "Each write goes to a new row instead of following the workload's skew.")
+    boolean distinct;
+
+    @Override
+    Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+        return new CatchUpScenario(
+                liveLoad, distinct ? new Backlog.Distinct(writeCount, 1) : new Backlog.Skewed(writeCount), recovery);
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tutti.bench.history;
+
+import java.util.List;
+
+/**
+ * One request and its outcome, as the client saw them. A partition has {@link #ROW_COUNT} rows of two cells; cell
+ * {@code 2 * row + column} has that bit index in {@code cellMask}.
+ *
+ * @param cellMask the cells that a write sets or deletes, or that a read selects
+ * @param value the value that an update gives to all its cells; unique among all writes
+ * @param timestampMicros the client timestamp of a write
+ * @param limit the LIMIT of a read, or 0
+ * @param startMicros the recorder's Unix time before the request was sent
+ * @param rows the result of a successful read, in the order received
+ */
+public record Event(
+        Type type,
+        long key,
+        int cellMask,
+        long value,
+        long timestampMicros,
+        int limit,
+        Level level,
+        long startMicros,
+        long endMicros,
+        Outcome outcome,
+        String errorClass,
+        List<ResultRow> rows) {
+    public static final int ROW_COUNT = 8;
+    public static final int CELL_COUNT = 2 * ROW_COUNT;
+    public static final int ALL_CELLS = (1 << CELL_COUNT) - 1;
+
+    public enum Type {
+        UPDATE,
+        DELETE,
+        READ,
+        /** A read after the load has ended and the cluster was given time to converge. */
+        FINAL_READ,
+        /** The last event of a complete file. */
+        END
+    }
+
+    public enum Level {
+        ONE,
+        QUORUM,
+        ALL;
+
+        int countRequiredReplicas(int replicationFactor) {
+            return switch (this) {
+                case ONE -> 1;
+                case QUORUM -> replicationFactor / 2 + 1;
+                case ALL -> replicationFactor;
+            };
+        }
+    }
+
+    public enum Outcome {
+        SUCCESS,
+        /** The error promises that nothing was applied. */
+        REFUSED,
+        UNKNOWN
+    }
+
+    /** A cell without a value is 0. */
+    public record ResultRow(int row, long first, long second) {}
+
+    /** Returns the mask of the rows from {@code startRow} to {@code endRow} (exclusive). */
+    public static int maskRows(int startRow, int endRow) {
+        return (1 << (2 * endRow)) - (1 << (2 * startRow));
+    }
+
+    static boolean containsCell(int cellMask, int cell) {
+        return (cellMask >> cell & 1) == 1;
+    }
+
+    boolean hasEffect() {
+        return type == Type.UPDATE || type == Type.DELETE;
+    }
+}

@@ -1,0 +1,139 @@
+package dev.tutti.bench.history;
+
+import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.tutti.bench.client.SessionPool;
+import dev.tutti.bench.history.HistoryClient.Request;
+import dev.tutti.bench.load.BulkExecutor;
+import dev.tutti.bench.load.Operation;
+import dev.tutti.bench.load.OperationSource;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The workload of a fault test: devices with skewed clocks race on shared cells. Confined to its creator.
+ *
+ * <p>The set of partitions being written moves with the clock, so that later writes do not conceal a lost one.
+ * Recorders with the same seed therefore share partitions, and consecutive runs do not.
+ */
+public final class HistoryRecorder {
+    private static final long MICROS_PER_PARTITION = 20_000;
+    private static final int ACTIVE_PARTITION_COUNT = 200;
+    private static final int DEVICE_COUNT = 5;
+    private static final long DEVICE_SKEW_STEP_MICROS = 10_000;
+    /** One device has a clock of this resolution, which produces equal timestamps. */
+    private static final long COARSE_CLOCK_MICROS = 100_000;
+
+    private static final int FINAL_READ_CONCURRENCY = 64;
+
+    private final List<HistoryClient> clients;
+    private final String keyspace;
+    private final long seed;
+    private final List<Event.Level> levels;
+    private final SplittableRandom seeds;
+    private final AtomicLong lastValue;
+    private final long firstKey;
+
+    /**
+     * @param generatorIndex must differ between recorders with the same seed
+     * @param levels each request draws its consistency level from this list
+     */
+    public HistoryRecorder(
+            SessionPool pool, HistoryFile file, long seed, int generatorIndex, List<Event.Level> levels) {
+        pool.createTable(HistoryClient.TABLE, HistoryClient.DEFINITION, "");
+        String table = pool.qualifyTable(HistoryClient.TABLE);
+        this.clients = pool.getSessions().stream()
+                .map(session -> new HistoryClient(session, table, file))
+                .toList();
+        this.keyspace = pool.getSettings().keyspace();
+        this.seed = seed;
+        this.levels = levels;
+        this.seeds = new SplittableRandom((seed << 16) + generatorIndex);
+        this.lastValue = new AtomicLong((long) generatorIndex << 40);
+        this.firstKey = getNewestKey();
+    }
+
+    public List<OperationSource> createSources() {
+        return clients.stream()
+                .<OperationSource>map(client -> {
+                    SplittableRandom random = seeds.split();
+                    return () -> {
+                        boolean isWrite = random.nextBoolean();
+                        return new Operation(
+                                isWrite, client.send(isWrite ? createWrite(random) : createRead(random), null));
+                    };
+                })
+                .toList();
+    }
+
+    /** Returns the key of the partition that became active last. */
+    public long getNewestKey() {
+        return (seed << 40) + HistoryClient.readClockMicros() / MICROS_PER_PARTITION;
+    }
+
+    /** Reads each partition up to {@code lastKey} at ONE through each of its replicas, which repairs nothing, then at ALL. */
+    public void readFinalState(long lastKey) {
+        HistoryClient client = clients.getFirst();
+        BulkExecutor.executeAll(lastKey - firstKey + 1, FINAL_READ_CONCURRENCY, index -> {
+            long key = firstKey + index;
+            CompletionStage<?> reads = CompletableFuture.completedFuture(null);
+            for (Node replica : client.findReplicas(keyspace, key)) {
+                reads = reads.thenCompose(_ -> client.send(createFinalRead(key, Event.Level.ONE), replica));
+            }
+            return reads.thenCompose(_ -> client.send(createFinalRead(key, Event.Level.ALL), null));
+        });
+    }
+
+    private static Request createFinalRead(long key, Event.Level level) {
+        return new Request(Event.Type.FINAL_READ, key, Event.ALL_CELLS, 0, 0, 0, level);
+    }
+
+    private Request createWrite(SplittableRandom random) {
+        int device = random.nextInt(DEVICE_COUNT);
+        long timestampMicros = HistoryClient.readClockMicros() - device * DEVICE_SKEW_STEP_MICROS;
+        if (device == 0) {
+            timestampMicros -= timestampMicros % COARSE_CLOCK_MICROS;
+        }
+        int row = random.nextInt(Event.ROW_COUNT);
+        int rowMask = Event.maskRows(row, row + 1);
+        boolean delete = random.nextInt(4) == 0;
+        int cellMask = switch (random.nextInt(10)) {
+            case 0, 1, 2 -> 1 << (2 * row + (delete ? 0 : random.nextInt(2)));
+            case 3, 4, 5, 6 -> rowMask;
+            case 7, 8 ->
+                delete ? chooseRange(random) : rowMask | (random.nextInt() & random.nextInt() & Event.ALL_CELLS);
+            default -> Event.ALL_CELLS;
+        };
+        return new Request(
+                delete ? Event.Type.DELETE : Event.Type.UPDATE,
+                chooseActiveKey(random),
+                cellMask,
+                lastValue.incrementAndGet(),
+                timestampMicros,
+                0,
+                chooseLevel(random));
+    }
+
+    private Request createRead(SplittableRandom random) {
+        long key = random.nextInt(4) == 0 ? random.nextLong(firstKey, getNewestKey() + 1) : chooseActiveKey(random);
+        int cellMask = random.nextBoolean() ? Event.ALL_CELLS : chooseRange(random);
+        int limit = random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0;
+        return new Request(Event.Type.READ, key, cellMask, 0, 0, limit, chooseLevel(random));
+    }
+
+    /** Favors the newest partitions: a sixth of the requests go to one. */
+    private long chooseActiveKey(SplittableRandom random) {
+        return Math.max(firstKey, getNewestKey() - (long) (ACTIVE_PARTITION_COUNT * Math.pow(random.nextDouble(), 3)));
+    }
+
+    private static int chooseRange(SplittableRandom random) {
+        int startRow = random.nextInt(Event.ROW_COUNT);
+        return Event.maskRows(startRow, random.nextInt(startRow, Event.ROW_COUNT) + 1);
+    }
+
+    private Event.Level chooseLevel(SplittableRandom random) {
+        return levels.get(random.nextInt(levels.size()));
+    }
+}
