@@ -3,6 +3,7 @@ package dev.tutti.core.data;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -40,8 +41,14 @@ public record ReadCommand(
     }
 
     /** Returns the command that reads only what lies before a {@link ReadResult#boundary}. */
-    public ReadCommand stopAt(byte[] boundary) {
-        return restrictTo(isReversed ? selectFrom(boundary) : selectBelow(boundary), liveRowLimit);
+    public ReadCommand stopAt(byte[] boundary, int newLiveRowLimit) {
+        return restrictTo(isReversed ? selectFrom(boundary) : selectBelow(boundary), newLiveRowLimit);
+    }
+
+    /** Returns whether the read reaches one boundary before another. */
+    public boolean isBefore(byte[] boundary, byte[] otherBoundary) {
+        int order = Arrays.compareUnsigned(boundary, otherBoundary);
+        return isReversed ? order > 0 : order < 0;
     }
 
     private static RowSlice selectBelow(byte[] boundary) {

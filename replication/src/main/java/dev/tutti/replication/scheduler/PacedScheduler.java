@@ -36,7 +36,7 @@ public final class PacedScheduler implements BackgroundScheduler {
     private long creditNanos;
     private long creditUpdateNanos;
 
-    private long medianLatencyNanos;
+    private final RunningMedian medianLatency = new RunningMedian(MEDIAN_STEP_NANOS);
     private long reportNanos;
     private long requestCount;
     private long slowCount;
@@ -50,9 +50,9 @@ public final class PacedScheduler implements BackgroundScheduler {
 
     /** Records the latency of a live request that this shard coordinated or served. */
     public void recordLatency(long nowNanos, long latencyNanos) {
-        medianLatencyNanos += latencyNanos > medianLatencyNanos ? MEDIAN_STEP_NANOS : -MEDIAN_STEP_NANOS;
+        medianLatency.add(latencyNanos);
         requestCount++;
-        if (latencyNanos > Math.max(MIN_SLOW_NANOS, SLOW_MEDIAN_MULTIPLE * medianLatencyNanos)) {
+        if (latencyNanos > Math.max(MIN_SLOW_NANOS, SLOW_MEDIAN_MULTIPLE * medianLatency.getNanos())) {
             slowCount++;
         }
         reportIfDue(nowNanos);

@@ -1,0 +1,29 @@
+package dev.tutti.replication;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.Transport;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.storage.StorageEngine;
+
+/** The services of one shard, all confined to loop except cluster. */
+public record ShardContext(
+        EventLoop loop,
+        Transport transport,
+        Rpc rpc,
+        ClusterService cluster,
+        ShardMetadata metadata,
+        PacedScheduler scheduler,
+        StorageEngine storage,
+        Convergence convergence) {
+
+    public long getMonotonicNanos() {
+        return loop.getClock().getMonotonicNanos();
+    }
+
+    public long getWallMicros() {
+        return loop.getClock().getWallMicros();
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tutti.replication;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * One shard's view of the metadata. Every part of the shard moves to a new epoch in the same task, before any request
+ * is judged by it. Confined to the shard's event loop.
+ */
+public final class ShardMetadata implements Supplier<ClusterMetadata> {
+    private final EventLoop loop;
+    private final ClusterService cluster;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private ClusterMetadata current;
+
+    public ShardMetadata(EventLoop loop, ClusterService cluster) {
+        this.loop = loop;
+        this.cluster = cluster;
+        cluster.addMetadataListener(_ -> loop.execute(this::refresh));
+        current = cluster.getMetadata();
+    }
+
+    /** Returns the adopted epoch, which changes only in {@link #refresh}. */
+    @Override
+    public ClusterMetadata get() {
+        return current;
+    }
+
+    /** Adopts the node's latest epoch, so that this shard is not behind the one that routed a request to it. */
+    public ClusterMetadata refresh() {
+        ClusterMetadata latest = cluster.getMetadata();
+        if (latest.getEpoch() > current.getEpoch()) {
+            current = latest;
+            listeners.forEach(Runnable::run);
+        }
+        return current;
+    }
+
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was adopted. */
+    public CompletableFuture<Boolean> fetchEpoch(long epoch, String sourceAddress) {
+        return cluster.fetchEpoch(epoch, sourceAddress).handleAsync((_, _) -> refresh().getEpoch() >= epoch, loop);
+    }
+}

@@ -1,0 +1,168 @@
+package dev.tutti.replication.hints;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.replica.Fence;
+import dev.tutti.replication.replica.Replica;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Hinted handoff for short outages. Hints never count toward a quorum and are never needed for correctness: whatever
+ * is dropped here, anti-entropy delivers. A sender has one batch in flight per replica, and the replica answers only
+ * after its background scheduler has let it apply the batch, so the receiver sets the pace. Confined to the shard's
+ * event loop.
+ */
+public final class HintService {
+    record HintBatch(List<Mutation> hints) {}
+
+    record HintReceipt(int hintCount) {}
+
+    private static final RpcMethod<HintBatch, HintReceipt> DELIVER = new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
+    private static final int MAX_BATCH_BYTES = 32 << 10;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After an outage this long, repair rounds are cheaper than hints (journal/hints.md), so none are kept. */
+    private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final long maxStoredBytes;
+    private final Map<Endpoint, Delivery> deliveries = new HashMap<>();
+    private final RowMerger merger = new RowMerger();
+    private long storedBytes;
+    private long deliveredCount;
+    private long droppedCount;
+
+    public HintService(ShardContext shard, Replica replica, long maxStoredBytes) {
+        this.shard = shard;
+        this.replica = replica;
+        this.maxStoredBytes = maxStoredBytes;
+    }
+
+    /** Starts accepting hints from other nodes. */
+    public void start() {
+        shard.rpc().register(DELIVER, (_, batch) -> applyBatch(batch));
+    }
+
+    /** Keeps a write that target missed, if there is room. */
+    public void add(Endpoint target, Mutation mutation) {
+        if (storedBytes + mutation.rows().length > maxStoredBytes) {
+            droppedCount++;
+            return;
+        }
+        deliveries.computeIfAbsent(target, Delivery::new).add(mutation);
+    }
+
+    public long getStoredBytes() {
+        return storedBytes;
+    }
+
+    public long getStoredCount() {
+        return deliveries.values().stream().mapToLong(delivery -> delivery.queue.getCount()).sum();
+    }
+
+    public long getDeliveredCount() {
+        return deliveredCount;
+    }
+
+    public long getDroppedCount() {
+        return droppedCount;
+    }
+
+    private CompletableFuture<HintReceipt> applyBatch(HintBatch batch) {
+        return shard.scheduler()
+                .runOnLoop(JobKind.HINTS, () -> {
+                    batch.hints().forEach(this::applyHint);
+                    return shard.storage().awaitDurable();
+                })
+                .thenCompose(durable -> durable)
+                .thenApply(_ -> new HintReceipt(batch.hints().size()));
+    }
+
+    /** Admits a hint like a live write, unless its range has moved away. A refusal is final. */
+    private void applyHint(Mutation hint) {
+        ClusterMetadata metadata = shard.metadata().refresh();
+        TableMetadata table = metadata.getTable(hint.key().tableId());
+        if (table == null) {
+            return;
+        }
+        int range = Tokens.getRange(hint.key().token(), metadata.getRangeCount());
+        ReplicaSet replicas = metadata.getReplicaSet(table.keyspaceId(), range);
+        int nodeId = shard.cluster().getLocalNodeId();
+        if (replicas.isMember(nodeId) && metadata.getEndpoint(nodeId, range).equals(shard.rpc().getLocalEndpoint())) {
+            replica.write(new Fence(metadata.getEpoch(), replicas.version()), hint, hint.computeTimes(), (_, _, _) -> {});
+        }
+    }
+
+    /** Exists from a replica's first missed write until it has taken all its hints or left the cluster. */
+    private final class Delivery {
+        private final Endpoint target;
+        private final HintQueue queue = new HintQueue();
+        private long lastProgressNanos = shard.getMonotonicNanos();
+        private boolean isAbandoned;
+
+        Delivery(Endpoint target) {
+            this.target = target;
+            shard.loop().requireSuccess(shard.loop().delay(RETRY_DELAY_NANOS).thenCompose(_ -> Futures.repeatWhile(shard.loop(), this::deliverBatch)));
+        }
+
+        void add(Mutation mutation) {
+            long previousBytes = queue.getSizeBytes();
+            if (isAbandoned || !queue.add(mutation, merger)) {
+                droppedCount++;
+            }
+            storedBytes += queue.getSizeBytes() - previousBytes;
+        }
+
+        /** An abandoned delivery sends empty batches, only to learn when the outage ends. */
+        private CompletableFuture<Boolean> deliverBatch() {
+            long previousBytes = queue.getSizeBytes();
+            List<Mutation> hints = queue.removeBatch(MAX_BATCH_BYTES);
+            storedBytes += queue.getSizeBytes() - previousBytes;
+            return shard.rpc()
+                    .call(target, DELIVER, new HintBatch(hints), DELIVERY_TIMEOUT_NANOS)
+                    .handle((_, failure) -> failure == null)
+                    .thenCompose(isDelivered -> isDelivered ? handleDelivered(hints) : handleUndelivered(hints));
+        }
+
+        private CompletableFuture<Boolean> handleDelivered(List<Mutation> hints) {
+            deliveredCount += hints.size();
+            lastProgressNanos = shard.getMonotonicNanos();
+            return CompletableFuture.completedFuture(continueIf(queue.getCount() > 0));
+        }
+
+        private CompletableFuture<Boolean> handleUndelivered(List<Mutation> hints) {
+            hints.forEach(this::add);
+            if (shard.getMonotonicNanos() - lastProgressNanos > MAX_OUTAGE_NANOS) {
+                isAbandoned = true;
+                droppedCount += queue.getCount();
+                storedBytes -= queue.getSizeBytes();
+                queue.clear();
+            }
+            return shard.loop()
+                    .delay(isAbandoned ? MAX_OUTAGE_NANOS / 10 : RETRY_DELAY_NANOS)
+                    .thenApply(_ -> continueIf(!isAbandoned || shard.metadata().get().getNodeByAddress(target.address()) != null));
+        }
+
+        private boolean continueIf(boolean hasWork) {
+            if (!hasWork) {
+                deliveries.remove(target);
+            }
+            return hasWork;
+        }
+    }
+}

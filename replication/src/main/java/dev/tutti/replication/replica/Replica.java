@@ -1,0 +1,210 @@
+package dev.tutti.replication.replica;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.StorageException;
+import dev.tutti.storage.WriteAdmission;
+import dev.tutti.storage.WriteCallback;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether one shard may apply a write or answer a read, and does so. Confined to the shard's event loop. */
+public final class Replica {
+    private final ShardContext shard;
+    private final Convergence convergence;
+    private final long maxClockOffsetMicros;
+    private final ReadResultBuilder listingBuilder = new ReadResultBuilder();
+
+    public Replica(ShardContext shard, long maxClockOffsetMicros) {
+        this.shard = shard;
+        this.convergence = shard.convergence();
+        this.maxClockOffsetMicros = maxClockOffsetMicros;
+    }
+
+    /** Applies a live write or a hint. OK means that it is durable and that the acknowledgement may count. */
+    public void write(Fence fence, Mutation mutation, Mutation.Times times, ReplicaResponder responder) {
+        int range = getRange(mutation.key());
+        TableMetadata table = checkFence(fence, mutation.key(), range, responder);
+        if (table == null) {
+            return;
+        }
+        if (times.maxStamp() > shard.getWallMicros() + maxClockOffsetMicros) {
+            responder.respond(ReplicaStatus.CLOCK_AHEAD, 0);
+        } else if (times.minStamp() <= convergence.getSeal()) {
+            responder.respond(ReplicaStatus.SEALED, convergence.getSeal());
+        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxStamp())) {
+            responder.respond(ReplicaStatus.BACKDATED, 0);
+        } else {
+            admit(new AdmittedWrite(table.keyspaceId(), range, times, shard.getMonotonicNanos(), responder), mutation);
+        }
+    }
+
+    private void admit(AdmittedWrite write, Mutation mutation) {
+        WriteAdmission admission = shard.storage().write(mutation, write);
+        switch (admission) {
+            case ACCEPTED -> write.record(mutation.computeHash());
+            case OVERLOADED -> write.responder.respond(ReplicaStatus.OVERLOADED, 0);
+            case DISK_FULL -> write.responder.respond(ReplicaStatus.DISK_FULL, 0);
+            case STOPPED -> write.responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
+        }
+    }
+
+    public void read(Fence fence, ReplicaRead request, ReplicaResponder responder) {
+        var read = new ActiveRead(fence, request, responder);
+        if (request.hasFlag(ReplicaRead.AWAITS_ADMITTED_WRITES)) {
+            shard.loop().requireSuccess(shard.storage().awaitDurable().handle((_, _) -> read.start()));
+        } else {
+            read.start();
+        }
+    }
+
+    private int getRange(PartitionKey key) {
+        return Tokens.getRange(key.token(), shard.metadata().get().getRangeCount());
+    }
+
+    /** Returns the table, or responds and returns null unless this shard is a replica by the coordinator's version. */
+    private @Nullable TableMetadata checkFence(Fence fence, PartitionKey key, int range, ReplicaResponder responder) {
+        ClusterMetadata metadata = shard.metadata().get();
+        TableMetadata table = metadata.getTable(key.tableId());
+        if (table != null && metadata.getReplicaSet(table.keyspaceId(), range).version() == fence.version()) {
+            return table;
+        }
+        boolean isCoordinatorBehind = fence.epoch() < metadata.getEpoch();
+        responder.respond(isCoordinatorBehind ? ReplicaStatus.STALE_METADATA : ReplicaStatus.NOT_READY, metadata.getEpoch());
+        return null;
+    }
+
+    private final class AdmittedWrite implements WriteCallback {
+        private final int keyspaceId;
+        private final int range;
+        private final Mutation.Times times;
+        private final long startNanos;
+        private final ReplicaResponder responder;
+
+        AdmittedWrite(int keyspaceId, int range, Mutation.Times times, long startNanos, ReplicaResponder responder) {
+            this.keyspaceId = keyspaceId;
+            this.range = range;
+            this.times = times;
+            this.startNanos = startNanos;
+            this.responder = responder;
+        }
+
+        /** A merged hint has several stamps. It enters the sums at both ends, so any round that it spans scans. */
+        void record(long hash) {
+            convergence.recordAdmittedWrite(keyspaceId, range, times.minStamp(), hash);
+            if (times.maxStamp() != times.minStamp()) {
+                convergence.recordAdmittedWrite(keyspaceId, range, times.maxStamp(), hash);
+            }
+        }
+
+        @Override
+        public void onDurable() {
+            long nowNanos = shard.getMonotonicNanos();
+            shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
+            boolean counts = convergence.canAcknowledgeWrites(keyspaceId, range);
+            responder.respond(counts ? ReplicaStatus.OK : ReplicaStatus.NOT_READY, 0);
+        }
+
+        @Override
+        public void onFailure(IOException failure) {
+            convergence.recordLostWrite(keyspaceId, range, times.minStamp());
+            responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
+        }
+    }
+
+    private final class ActiveRead implements ReadCallback {
+        private final Fence fence;
+        private final ReplicaRead request;
+        private final ReplicaResponder responder;
+        private final int range;
+        private boolean isAsynchronous;
+        private long watermark;
+
+        ActiveRead(Fence fence, ReplicaRead request, ReplicaResponder responder) {
+            this.fence = fence;
+            this.request = request;
+            this.responder = responder;
+            range = getRange(request.command().key());
+        }
+
+        /** Returns whether the read went to storage. */
+        boolean start() {
+            if (!checkMayAnswer()) {
+                return false;
+            }
+            if (request.hasFlag(ReplicaRead.IS_LISTING)) {
+                listPartitions(request.command());
+            } else {
+                shard.storage().read(request.command(), this);
+            }
+            isAsynchronous = true;
+            return true;
+        }
+
+        /** Responds with a refusal and returns false unless this replica's answer may count. */
+        private boolean checkMayAnswer() {
+            TableMetadata table = checkFence(fence, request.command().key(), range, responder);
+            if (table == null) {
+                return false;
+            }
+            ReplicaStatus status = switch (convergence.getReadReadiness(table.keyspaceId(), range)) {
+                case READY -> ReplicaStatus.OK;
+                case VOUCHED -> request.hasFlag(ReplicaRead.ACCEPTS_VOUCHED) ? ReplicaStatus.OK : ReplicaStatus.VOUCHED_ONLY;
+                case NOT_READY -> ReplicaStatus.NOT_READY;
+            };
+            if (status != ReplicaStatus.OK) {
+                responder.respond(status, 0);
+                return false;
+            }
+            watermark = convergence.getRangeWatermark(table.keyspaceId(), range);
+            return true;
+        }
+
+        private void listPartitions(ReadCommand command) {
+            PartitionKey afterKey = command.key();
+            long lastToken = Tokens.getLastToken(range, shard.metadata().get().getRangeCount());
+            // The builder sets a boundary only when it is offered a row beyond the limit.
+            int keyCount = Math.min(command.liveRowLimit(), ReadResultBuilder.MAX_EXAMINED_ROW_COUNT) + 1;
+            var keys = shard.storage().listPartitions(afterKey.tableId(), afterKey.token(), lastToken, afterKey, keyCount);
+            shard.loop().requireSuccess(keys.handle((listed, failure) -> {
+                if (failure == null) {
+                    onResult(listingBuilder.build(command, PartitionListing.encodeRows(listed)));
+                } else if (Futures.unwrap(failure) instanceof StorageException storageFailure) {
+                    onFailure(storageFailure);
+                } else {
+                    throw new IllegalStateException("listing of " + afterKey + " failed", failure);
+                }
+                return this;
+            }));
+        }
+
+        @Override
+        public void onResult(ReadResult result) {
+            // While the read waited for the disk, the range may have been discarded for a move or a rebuild.
+            if (isAsynchronous && !checkMayAnswer()) {
+                return;
+            }
+            if (request.hasFlag(ReplicaRead.HAS_EXPECTED_HASH) && result.computeHash() == request.expectedHash()) {
+                responder.respond(ReplicaStatus.SAME_HASH, watermark);
+            } else {
+                responder.respond(ReplicaStatus.OK, watermark, result);
+            }
+        }
+
+        @Override
+        public void onFailure(StorageException failure) {
+            boolean isOverloaded = failure.getReason() == StorageException.Reason.OVERLOADED;
+            responder.respond(isOverloaded ? ReplicaStatus.OVERLOADED : ReplicaStatus.STORAGE_FAILED, 0);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.tutti.replication.replica;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.ShardContext;
+
+/**
+ * Serves a {@link Replica} to remote coordinators. Confined to the shard's event loop.
+ *
+ * <pre>
+ * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
+ * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult}
+ * </pre>
+ */
+public final class ReplicaServer {
+    /** Bounds the requests that wait for this shard to reach their coordinator's epoch. */
+    private static final int MAX_WAITING_COUNT = 4096;
+
+    private final ShardContext shard;
+    private final Replica replica;
+    private final ByteWriter message = new ByteWriter();
+    private int waitingCount;
+
+    public ReplicaServer(ShardContext shard, Replica replica) {
+        this.shard = shard;
+        this.replica = replica;
+    }
+
+    public void start() {
+        shard.transport().setHandler(MessageType.WRITE_REQUEST, this::handleWrite);
+        shard.transport().setHandler(MessageType.READ_REQUEST, this::handleRead);
+    }
+
+    private void handleWrite(Endpoint sender, ByteReader payload) {
+        var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
+        Fence fence = Fence.readFrom(payload);
+        Mutation mutation = Mutation.readFrom(payload);
+        Mutation.Times times = mutation.computeTimes();
+        if (isBehind(fence)) {
+            runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
+        } else {
+            replica.write(fence, mutation, times, responder);
+        }
+    }
+
+    private void handleRead(Endpoint sender, ByteReader payload) {
+        var responder = new RemoteResponder(sender, MessageType.READ_RESPONSE, payload);
+        Fence fence = Fence.readFrom(payload);
+        ReplicaRead request = ReplicaRead.readFrom(payload);
+        if (isBehind(fence)) {
+            runAfterFetch(fence, responder, () -> replica.read(fence, request, responder));
+        } else {
+            replica.read(fence, request, responder);
+        }
+    }
+
+    private boolean isBehind(Fence fence) {
+        return fence.epoch() > shard.metadata().refresh().getEpoch();
+    }
+
+    /** The request runs even if the fetch fails, since the replica's own fence check decides. */
+    private void runAfterFetch(Fence fence, RemoteResponder responder, Runnable request) {
+        if (waitingCount >= MAX_WAITING_COUNT) {
+            request.run();
+            return;
+        }
+        waitingCount++;
+        shard.loop().requireSuccess(shard.metadata().fetchEpoch(fence.epoch(), responder.coordinator.address()).thenRun(() -> {
+            waitingCount--;
+            request.run();
+        }));
+    }
+
+    private final class RemoteResponder implements ReplicaResponder {
+        private final Endpoint coordinator;
+        private final MessageType type;
+        private final long requestId;
+        private final int slot;
+
+        RemoteResponder(Endpoint coordinator, MessageType type, ByteReader request) {
+            this.coordinator = coordinator;
+            this.type = type;
+            requestId = request.readLong();
+            slot = request.readUnsignedByte();
+        }
+
+        @Override
+        public void respond(ReplicaStatus status, long detail, ReadResult result) {
+            message.clear().writeLong(requestId).writeByte(slot).writeByte(status.ordinal()).writeVarLong(detail);
+            result.writeTo(message);
+            shard.transport().send(coordinator, type, message);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package dev.tutti.replication.replica;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.MalformedDataException;
+
+/** A replica's verdict on a request. The ordinal is the wire code, so constants are only appended. */
+public enum ReplicaStatus {
+    /** The write is durable, or the read has a result. The detail of a read is the range watermark. */
+    OK("succeeded"),
+    /** Like OK, for a read whose result has the hash that the request gave. */
+    SAME_HASH("succeeded"),
+    /** The detail is the replica's epoch. */
+    STALE_METADATA("has newer placement or schema"),
+    /** The detail is the seal. */
+    SEALED("has sealed the write's stamp"),
+    VOUCHED_ONLY("has restarted and is not yet confirmed by all other replicas"),
+    NOT_READY("has not caught up; see tutti status"),
+    CLOCK_AHEAD("has a clock too far behind the coordinator's"),
+    BACKDATED("refuses a timestamp older than the grace period"),
+    OVERLOADED("is overloaded"),
+    DISK_FULL("has a full disk"),
+    STORAGE_FAILED("has a storage failure"),
+    /** Never sent: the coordinator's verdict on a replica that it cannot reach. */
+    UNREACHABLE("is unreachable");
+
+    private static final ReplicaStatus[] VALUES = values();
+
+    private final String description;
+
+    ReplicaStatus(String description) {
+        this.description = description;
+    }
+
+    /** Returns a phrase that follows a replica's address in an error message. */
+    public String getDescription() {
+        return description;
+    }
+
+    public static ReplicaStatus readFrom(ByteReader input) {
+        int code = input.readUnsignedByte();
+        if (code >= VALUES.length) {
+            throw new MalformedDataException("unknown replica status " + code);
+        }
+        return VALUES[code];
+    }
+}

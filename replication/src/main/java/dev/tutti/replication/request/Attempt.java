@@ -1,0 +1,115 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.replica.ReplicaResponder;
+import dev.tutti.replication.replica.ReplicaStatus;
+
+/**
+ * One round of messages to a range's replicas on behalf of a request. It tracks which replicas are awaited, so a
+ * duplicated or late response counts at most once. Confined to the coordinator's event loop.
+ */
+abstract class Attempt implements ReplicaResponder {
+    final Coordinator coordinator;
+    final Request<?> request;
+    final Route route;
+    final long startNanos;
+
+    int awaitedMask;
+    int succeededMask;
+    int failedMask;
+
+    private long id;
+    private boolean isActive;
+    private int refusingSlot;
+    private ReplicaStatus refusal = ReplicaStatus.UNREACHABLE;
+
+    Attempt(Request<?> request, Route route, long nowNanos) {
+        this.coordinator = request.coordinator;
+        this.request = request;
+        this.route = route;
+        startNanos = nowNanos;
+    }
+
+    /** Handles the response of an awaited replica. */
+    abstract void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result);
+
+    /** Called while the attempt is slow: first at the hedge delay, then once more as overdue. */
+    void hedge(boolean isOverdue) {}
+
+    final void activate() {
+        id = coordinator.attempts.add(this);
+        isActive = true;
+    }
+
+    /** Ends the attempt; later responses are ignored. */
+    void deactivate() {
+        isActive = false;
+        coordinator.attempts.remove(id);
+    }
+
+    final boolean isActive() {
+        return isActive;
+    }
+
+    final boolean isAwaiting(int slot) {
+        return isActive && slot < route.peers.length && (awaitedMask & (1 << slot)) != 0;
+    }
+
+    final void receive(int slot, ReplicaStatus status, long detail, ReadResult result) {
+        if (isAwaiting(slot)) {
+            awaitedMask &= ~(1 << slot);
+            handleResponse(slot, status, detail, result);
+        }
+    }
+
+    /** Receives the local replica's response. */
+    @Override
+    public final void respond(ReplicaStatus status, long detail, ReadResult result) {
+        receive(route.localSlot, status, detail, result);
+    }
+
+    /** Returns the coordinator's message buffer, holding the header of a request to the slot. */
+    final ByteWriter beginMessage(int slot) {
+        ByteWriter message = coordinator.message.clear().writeLong(id).writeByte(slot);
+        route.fence.writeTo(message);
+        return message;
+    }
+
+    final void recordRefusal(int slot, ReplicaStatus status) {
+        failedMask |= 1 << slot;
+        if (status != ReplicaStatus.UNREACHABLE || refusal == ReplicaStatus.UNREACHABLE) {
+            refusingSlot = slot;
+            refusal = status;
+        }
+    }
+
+    final boolean isSatisfied(int mask) {
+        return route.isSatisfied(request.consistency, mask);
+    }
+
+    /** Ends the attempt, and starts another once this shard has the epoch that the replica in slot reported. */
+    final void retryAtEpoch(int slot, long epoch) {
+        recordRefusal(slot, ReplicaStatus.STALE_METADATA);
+        deactivate();
+        var fetch = coordinator.shard.metadata().fetchEpoch(epoch, route.peers[slot].endpoint.address());
+        coordinator.shard.loop().requireSuccess(fetch.thenRun(() -> request.retry(describeFailure())));
+    }
+
+    final RequestFailure.Failed describeFailure() {
+        String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + refusal.getDescription();
+        return new RequestFailure.Failed(
+                route.getRequiredCount(request.consistency),
+                route.getCount(succeededMask),
+                Integer.bitCount(failedMask),
+                request.describeShortfall(cause));
+    }
+
+    final void expire() {
+        deactivate();
+        int requiredCount = route.getRequiredCount(request.consistency);
+        int receivedCount = route.getCount(succeededMask);
+        String cause = receivedCount + " of " + requiredCount + " required replicas answered before the timeout";
+        request.fail(new RequestFailure.TimedOut(requiredCount, receivedCount, request.describeShortfall(cause)));
+    }
+}

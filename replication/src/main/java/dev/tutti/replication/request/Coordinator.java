@@ -1,0 +1,123 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.replica.ReplicaStatus;
+
+/**
+ * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. It admits
+ * {@link Request}s, holds the state that they share, and hands responses to their {@link Attempt}s. Confined to the
+ * shard's event loop.
+ */
+public final class Coordinator {
+    final ShardContext shard;
+    final Replica replica;
+    final HintService hints;
+    final RouteTable routes;
+    final AttemptTable attempts;
+    final StampClock stampClock;
+    final HedgePolicy hedgePolicy;
+    final long timeoutNanos;
+    final Reconciler reconciler = new Reconciler();
+    final RequestCounters counters = new RequestCounters();
+    final ByteWriter message = new ByteWriter();
+
+    int inFlightCount;
+    long inFlightBytes;
+
+    private final RequestSettings settings;
+
+    public Coordinator(ShardContext shard, Replica replica, HintService hints, RequestSettings settings, long maxClockOffsetMicros) {
+        this.shard = shard;
+        this.replica = replica;
+        this.hints = hints;
+        this.settings = settings;
+        timeoutNanos = settings.timeout().toNanos();
+        routes = new RouteTable(shard);
+        stampClock = new StampClock(shard.loop().getClock(), maxClockOffsetMicros);
+        hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
+        attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
+        shard.transport().setHandler(MessageType.WRITE_RESPONSE, (_, payload) -> handleResponse(payload));
+        shard.transport().setHandler(MessageType.READ_RESPONSE, this::handleReadResponse);
+        shard.transport().addDisconnectListener(this::handleDisconnect);
+    }
+
+    void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        counters.writeCount++;
+        if (inFlightBytes >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + inFlightBytes
+                    + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
+        } else if (admit(callback)) {
+            new WriteRequest(this, mutation, consistency, callback).start();
+        }
+    }
+
+    void read(ReadCommand command, boolean isListing, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        counters.readCount++;
+        if (admit(callback)) {
+            new ReadRequest(this, command, isListing, consistency, callback).start();
+        }
+    }
+
+    private boolean admit(RequestCallback<?> callback) {
+        if (inFlightCount < settings.maxInFlightCount()) {
+            return true;
+        }
+        callback.onFailure(new RequestFailure.Overloaded(
+                "the coordinator has reached its limit of " + settings.maxInFlightCount() + " requests in flight"));
+        return false;
+    }
+
+    /** Returns whether finished writes should stop waiting for their remaining replicas, and leave hints instead. */
+    boolean isRetainingTooMuch() {
+        return attempts.size() - inFlightCount > settings.maxInFlightCount() || inFlightBytes > settings.maxInFlightBytes() / 2;
+    }
+
+    /** Returns whether the route's replica set is still the one in force. */
+    boolean isCurrent(Route route) {
+        KeyspaceMetadata keyspace = shard.metadata().refresh().getKeyspace(route.keyspaceId);
+        return keyspace != null && keyspace.replicaSets().get(route.range).version() == route.fence.version();
+    }
+
+    public RequestStatistics getStatistics() {
+        return new RequestStatistics(
+                counters.writeCount, counters.readCount, counters.hedgedReadCount, counters.mismatchedReadCount,
+                counters.repairedReadCount, inFlightCount, hints.getStoredBytes(), hints.getStoredCount(),
+                hints.getDeliveredCount(), hints.getDroppedCount());
+    }
+
+    private void handleReadResponse(Endpoint sender, ByteReader payload) {
+        Peer peer = routes.getPeer(sender);
+        if (peer != null) {
+            peer.recordReadResponse();
+        }
+        handleResponse(payload);
+    }
+
+    private void handleResponse(ByteReader payload) {
+        Attempt attempt = attempts.get(payload.readLong());
+        if (attempt != null) {
+            attempt.receive(payload.readUnsignedByte(), ReplicaStatus.readFrom(payload), payload.readVarLong(), ReadResult.readFrom(payload));
+        }
+    }
+
+    private void handleDisconnect(Endpoint endpoint) {
+        for (Attempt attempt : attempts.copyAll()) {
+            Peer[] peers = attempt.route.peers;
+            for (int slot = 0; slot < peers.length; slot++) {
+                if (peers[slot].endpoint.equals(endpoint)) {
+                    attempt.receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of a read: collects answers from enough replicas. Once one answer is known, further replicas get its
+ * hash and send data only if theirs differs, so a healthy read moves no rows and a mismatch needs no second fetch.
+ */
+final class FetchAttempt extends ReadAttempt {
+    private final @Nullable ReadResult[] answers;
+    private @Nullable ReadResult firstAnswer;
+    private boolean hasMismatch;
+
+    FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
+        super(read, route, command, aliveMask, nowNanos);
+        answers = new ReadResult[route.peers.length];
+    }
+
+    @Override
+    ReplicaRead createRead(int slot, int flags) {
+        int allFlags = flags | (read.isListing ? ReplicaRead.IS_LISTING : 0);
+        return firstAnswer == null
+                ? new ReplicaRead(command, allFlags, 0)
+                : new ReplicaRead(command, allFlags | ReplicaRead.HAS_EXPECTED_HASH, firstAnswer.computeHash());
+    }
+
+    @Override
+    void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
+        if (firstAnswer == null) {
+            firstAnswer = result;
+        } else if (status != ReplicaStatus.SAME_HASH) {
+            hasMismatch |= !result.hasSameContent(firstAnswer);
+        }
+        answers[slot] = status == ReplicaStatus.SAME_HASH ? firstAnswer : result;
+        recordSuccess(slot);
+    }
+
+    @Override
+    void complete() {
+        long nowNanos = coordinator.shard.getMonotonicNanos();
+        coordinator.hedgePolicy.recordRead(nowNanos - startNanos);
+        if (hasMismatch) {
+            reconcile(nowNanos);
+        } else {
+            read.succeed(Objects.requireNonNull(firstAnswer), nowNanos);
+        }
+    }
+
+    private void reconcile(long nowNanos) {
+        List<ReadResult> received = new ArrayList<>();
+        for (ReadResult answer : answers) {
+            if (answer != null) {
+                received.add(answer);
+            }
+        }
+        Reconciler.Merge merge = coordinator.reconciler.merge(command, received);
+        if (read.isListing) {
+            // Reading the listed partitions repairs them.
+            read.succeed(merge.result(), nowNanos);
+            return;
+        }
+        coordinator.counters.mismatchedReadCount++;
+        int holderMask = 0;
+        for (int slot = 0; slot < answers.length; slot++) {
+            ReadResult answer = answers[slot];
+            if (answer != null && coordinator.reconciler.contains(answer, merge)) {
+                holderMask |= 1 << slot;
+            }
+        }
+        if (isSatisfied(holderMask)) {
+            read.succeed(merge.result(), nowNanos);
+        } else {
+            new RepairAttempt(this, merge, holderMask, nowNanos).start();
+        }
+    }
+
+    @Override
+    void abandon() {
+        read.fail(describeFailure());
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaStatus;
+import java.util.concurrent.TimeUnit;
+
+/** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
+abstract class ReadAttempt extends Attempt {
+    private static final long AVOID_SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long AVOID_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    final ReadRequest read;
+    final ReadCommand command;
+    final int aliveMask;
+
+    /** The replicas that offered an answer that is only vouched for. They are asked again as a last resort. */
+    int vouchedMask;
+
+    /** The awaited replicas that the attempt no longer relies on. */
+    private int slowMask;
+
+    ReadAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
+        super(read, route, nowNanos);
+        this.read = read;
+        this.command = command;
+        this.aliveMask = aliveMask;
+    }
+
+    /** Returns what to ask a replica; flags holds those that this class requires. */
+    abstract ReplicaRead createRead(int slot, int flags);
+
+    /** Handles a replica's answer, which is OK or SAME_HASH. */
+    abstract void handleAnswer(int slot, ReplicaStatus status, ReadResult result);
+
+    /** Called once, after the attempt has ended with enough replicas in succeededMask. */
+    abstract void complete();
+
+    /** Called once, after the attempt has ended because too many replicas refused. */
+    abstract void abandon();
+
+    final void start() {
+        activate();
+        askReplicas(startNanos);
+    }
+
+    @Override
+    final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
+        switch (status) {
+            case OK, SAME_HASH -> {
+                route.watermark = Math.max(route.watermark, detail);
+                handleAnswer(slot, status, result);
+            }
+            case STALE_METADATA -> retryAtEpoch(slot, detail);
+            default -> handleRefusal(slot, status);
+        }
+    }
+
+    final void handleRefusal(int slot, ReplicaStatus status) {
+        long nowNanos = coordinator.shard.getMonotonicNanos();
+        if (slot != route.localSlot) {
+            route.peers[slot].avoidUntil(nowNanos + AVOID_REFUSING_NANOS);
+        }
+        if (status == ReplicaStatus.VOUCHED_ONLY && (vouchedMask & (1 << slot)) == 0) {
+            vouchedMask |= 1 << slot;
+        } else {
+            recordRefusal(slot, status);
+        }
+        askReplicas(nowNanos);
+    }
+
+    final void recordSuccess(int slot) {
+        succeededMask |= 1 << slot;
+        if (isSatisfied(succeededMask)) {
+            deactivate();
+            complete();
+        }
+    }
+
+    @Override
+    final void hedge(boolean isOverdue) {
+        long nowNanos = coordinator.shard.getMonotonicNanos();
+        for (int mask = awaitedMask; mask != 0; mask &= mask - 1) {
+            int slot = Integer.numberOfTrailingZeros(mask);
+            if (slot != route.localSlot) {
+                route.peers[slot].avoidUntil(nowNanos + AVOID_SLOW_NANOS);
+            }
+        }
+        boolean hasSpareReplica = (route.getAllMask() & ~(succeededMask | awaitedMask | failedMask) & aliveMask) != 0;
+        if (hasSpareReplica && (isOverdue || coordinator.hedgePolicy.tryAcquireHedge())) {
+            coordinator.counters.hedgedReadCount++;
+            slowMask = awaitedMask;
+            askReplicas(nowNanos);
+        }
+    }
+
+    private void askReplicas(long nowNanos) {
+        while (isActive()) {
+            int reliedMask = succeededMask | (awaitedMask & ~slowMask);
+            int candidateMask = route.getUsefulMask(read.consistency, reliedMask) & ~(awaitedMask | failedMask);
+            if (candidateMask == 0) {
+                if (!isSatisfied(succeededMask | awaitedMask)) {
+                    deactivate();
+                    abandon();
+                }
+                return;
+            }
+            ask(selectReplica(candidateMask, nowNanos), nowNanos);
+        }
+    }
+
+    private int selectReplica(int candidateMask, long nowNanos) {
+        int bestSlot = Route.NO_SLOT;
+        long bestCost = Long.MAX_VALUE;
+        for (int mask = candidateMask; mask != 0; mask &= mask - 1) {
+            int slot = Integer.numberOfTrailingZeros(mask);
+            long moveCost = (route.getRetainedMask() & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
+            long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1)) + moveCost + route.peers[slot].distance;
+            if (cost < bestCost) {
+                bestSlot = slot;
+                bestCost = cost;
+            }
+        }
+        return bestSlot;
+    }
+
+    private Peer.Rank getRank(int slot, long nowNanos) {
+        if ((aliveMask & (1 << slot)) == 0) {
+            return Peer.Rank.DOWN;
+        }
+        if ((vouchedMask & (1 << slot)) != 0) {
+            return Peer.Rank.VOUCHED;
+        }
+        return route.peers[slot].getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos());
+    }
+
+    private void ask(int slot, long nowNanos) {
+        ReplicaRead replicaRead = createRead(slot, (vouchedMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_VOUCHED);
+        awaitedMask |= 1 << slot;
+        slowMask &= ~(1 << slot);
+        if (slot == route.localSlot) {
+            coordinator.replica.read(route.fence, replicaRead, this);
+            return;
+        }
+        Peer peer = route.peers[slot];
+        ByteWriter message = beginMessage(slot);
+        replicaRead.writeTo(message);
+        if (coordinator.shard.transport().send(peer.endpoint, MessageType.READ_REQUEST, message)) {
+            peer.recordReadSent(nowNanos);
+        } else {
+            receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+        }
+    }
+}

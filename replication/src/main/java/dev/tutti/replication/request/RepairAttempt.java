@@ -1,0 +1,84 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The second phase of a read whose answers differed: holds the merged answer back until enough replicas have it, so
+ * that no later read goes backwards. The difference is usually a write in flight, so a replica is first read again
+ * after its admitted writes are visible; only one that still lacks something pulls the partition.
+ */
+final class RepairAttempt extends ReadAttempt {
+    private final Reconciler.Merge merge;
+
+    /** Replicas that together expose the merged answer. */
+    private final int sourceMask;
+
+    /** The awaited replicas that are pulling the partition. */
+    private int pullingMask;
+
+    RepairAttempt(FetchAttempt fetch, Reconciler.Merge merge, int holderMask, long nowNanos) {
+        super(fetch.read, fetch.route, merge.coveredCommand(), fetch.aliveMask, nowNanos);
+        this.merge = merge;
+        sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.succeededMask;
+        succeededMask = holderMask;
+        vouchedMask = fetch.vouchedMask;
+    }
+
+    @Override
+    ReplicaRead createRead(int slot, int flags) {
+        return new ReplicaRead(command, flags | ReplicaRead.AWAITS_ADMITTED_WRITES, 0);
+    }
+
+    @Override
+    void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
+        if (coordinator.reconciler.contains(result, merge)) {
+            recordSuccess(slot);
+            return;
+        }
+        awaitedMask |= 1 << slot;
+        if ((pullingMask & (1 << slot)) == 0) {
+            pullingMask |= 1 << slot;
+            pullPartition(slot);
+        }
+    }
+
+    private void pullPartition(int slot) {
+        coordinator.counters.repairedReadCount++;
+        List<CompletableFuture<Void>> pulls = new ArrayList<>();
+        for (int mask = sourceMask & ~(1 << slot); mask != 0; mask &= mask - 1) {
+            Peer source = route.peers[Integer.numberOfTrailingZeros(mask)];
+            pulls.add(coordinator.shard.convergence().repairPartition(route.peers[slot].endpoint, source.endpoint, route.keyspaceId, command.key()));
+        }
+        coordinator.shard.loop().requireSuccess(Futures.collect(pulls).handle((_, failure) -> failure == null).thenAccept(isRepaired -> finishPull(slot, isRepaired)));
+    }
+
+    private void finishPull(int slot, boolean isRepaired) {
+        if (!isAwaiting(slot)) {
+            return;
+        }
+        awaitedMask &= ~(1 << slot);
+        // After a change of replicas, a fill may have read the target before the pull reached it.
+        if (isRepaired && coordinator.isCurrent(route)) {
+            recordSuccess(slot);
+        } else {
+            handleRefusal(slot, ReplicaStatus.NOT_READY);
+        }
+    }
+
+    /** A source may have failed, so the read starts over with the replicas that remain. */
+    @Override
+    void abandon() {
+        read.retry(describeFailure());
+    }
+
+    @Override
+    void complete() {
+        read.succeed(merge.result(), coordinator.shard.getMonotonicNanos());
+    }
+}

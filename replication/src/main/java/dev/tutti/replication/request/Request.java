@@ -1,0 +1,110 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client request at its coordinator: admission, retries and the single outcome. Only a refusal before the first
+ * attempt says that nothing was sent. Confined to the coordinator's event loop.
+ */
+abstract class Request<T> {
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
+    final Coordinator coordinator;
+    final ConsistencyLevel consistency;
+
+    private final PartitionKey key;
+    private final RequestCallback<T> callback;
+    private final long startNanos;
+    private int attemptCount;
+    private boolean isFinished;
+
+    Request(Coordinator coordinator, PartitionKey key, ConsistencyLevel consistency, RequestCallback<T> callback) {
+        this.coordinator = coordinator;
+        this.key = key;
+        this.consistency = consistency;
+        this.callback = callback;
+        startNanos = coordinator.shard.getMonotonicNanos();
+    }
+
+    /** Starts an attempt, or returns why none may start. aliveMask holds the replicas that are not known down. */
+    abstract @Nullable RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos);
+
+    /** Returns the client's message for a consistency level that was not met for the given cause. */
+    abstract String describeShortfall(String cause);
+
+    final void start() {
+        coordinator.inFlightCount++;
+        RequestFailure refusal = tryAttempt(startNanos);
+        if (refusal != null) {
+            fail(refusal);
+        }
+    }
+
+    /** Starts a further attempt, or ends the request with the last attempt's failure. */
+    final void retry(RequestFailure.Failed lastFailure) {
+        long nowNanos = coordinator.shard.getMonotonicNanos();
+        boolean mayRetry = attemptCount < MAX_ATTEMPT_COUNT && nowNanos - startNanos < coordinator.timeoutNanos;
+        if (!isFinished && (!mayRetry || tryAttempt(nowNanos) != null)) {
+            fail(lastFailure);
+        }
+    }
+
+    private @Nullable RequestFailure tryAttempt(long nowNanos) {
+        if (!coordinator.shard.cluster().isClockTrusted()) {
+            return new RequestFailure.NotCoordinating("this node's clock is not confirmed by its peers' clocks");
+        }
+        TableMetadata table = coordinator.shard.metadata().refresh().getTable(key.tableId());
+        if (table == null) {
+            return new RequestFailure.Invalid("the table was dropped or truncated during the request");
+        }
+        Route route = coordinator.routes.getRoute(table, key.token());
+        int aliveMask = getAliveMask(route);
+        if (!route.isSatisfied(consistency, aliveMask)) {
+            int requiredCount = route.getRequiredCount(consistency);
+            int aliveCount = route.getCount(aliveMask);
+            return new RequestFailure.Unavailable(requiredCount, aliveCount,
+                    "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
+                            + requiredCount + " are required" + (route.isMoving ? ", both before and after a move" : ""));
+        }
+        attemptCount++;
+        return startAttempt(table, route, aliveMask, nowNanos);
+    }
+
+    private int getAliveMask(Route route) {
+        int aliveMask = 0;
+        for (int slot = 0; slot < route.peers.length; slot++) {
+            if (slot == route.localSlot || coordinator.shard.cluster().isAlive(route.peers[slot].nodeId)) {
+                aliveMask |= 1 << slot;
+            }
+        }
+        return aliveMask;
+    }
+
+    final boolean isFinished() {
+        return isFinished;
+    }
+
+    final void succeed(T result, long nowNanos) {
+        if (finish()) {
+            coordinator.shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
+            callback.onSuccess(result);
+        }
+    }
+
+    final void fail(RequestFailure failure) {
+        if (finish()) {
+            callback.onFailure(failure);
+        }
+    }
+
+    private boolean finish() {
+        if (isFinished) {
+            return false;
+        }
+        isFinished = true;
+        coordinator.inFlightCount--;
+        return true;
+    }
+}

@@ -1,0 +1,22 @@
+package dev.tutti.replication.request;
+
+import java.time.Duration;
+
+/**
+ * The limits of one shard's request path.
+ *
+ * @param timeout how long a coordinator waits for replicas
+ * @param minHedgeDelay the least time after which a read is also sent to a further replica
+ * @param maxInFlightCount further requests are refused as overloaded
+ * @param maxInFlightBytes further writes are refused as overloaded
+ * @param maxHintBytes the memory for hints; zero turns them off
+ */
+public record RequestSettings(
+        Duration timeout, Duration minHedgeDelay, int maxInFlightCount, long maxInFlightBytes, long maxHintBytes) {
+    public static final RequestSettings DEFAULT =
+            new RequestSettings(Duration.ofSeconds(2), Duration.ofNanos(1_500_000), 8192, 64 << 20, 16 << 20);
+
+    public RequestSettings withMaxHintBytes(long newMaxHintBytes) {
+        return new RequestSettings(timeout, minHedgeDelay, maxInFlightCount, maxInFlightBytes, newMaxHintBytes);
+    }
+}

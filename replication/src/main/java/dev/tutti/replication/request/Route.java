@@ -1,0 +1,86 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.replica.Fence;
+
+/**
+ * The replicas of one range at one epoch, and the rule for when enough of them have answered. A replica is named by
+ * its slot, an index into peers; a set of replicas is a bit mask of slots.
+ */
+final class Route {
+    static final int NO_SLOT = -1;
+
+    final int keyspaceId;
+    final int range;
+    final Fence fence;
+    final Peer[] peers;
+    final boolean isMoving;
+
+    /** The slot of the coordinator's own shard, or {@link #NO_SLOT}. */
+    final int localSlot;
+
+    /** The highest range watermark that a replica has reported under this route. */
+    long watermark = Convergence.NO_WATERMARK;
+
+    private final int currentMask;
+    private final int targetMask;
+    private final int currentFactor;
+    private final int targetFactor;
+
+    Route(long epoch, KeyspaceMetadata keyspace, int range, Peer[] peers, int localNodeId) {
+        ReplicaSet replicas = keyspace.replicaSets().get(range);
+        this.keyspaceId = keyspace.id();
+        this.range = range;
+        this.peers = peers;
+        fence = new Fence(epoch, replicas.version());
+        isMoving = replicas.isMoving();
+        int current = 0;
+        int target = 0;
+        int local = NO_SLOT;
+        for (int slot = 0; slot < peers.length; slot++) {
+            current |= replicas.isCurrent(peers[slot].nodeId) ? 1 << slot : 0;
+            target |= replicas.isTarget(peers[slot].nodeId) ? 1 << slot : 0;
+            local = peers[slot].nodeId == localNodeId ? slot : local;
+        }
+        currentMask = current;
+        targetMask = target;
+        localSlot = local;
+        // As in Cassandra, a cluster with fewer nodes than the replication factor does not get smaller quorums.
+        int minFactor = isMoving ? 0 : keyspace.replication().factor();
+        currentFactor = Math.max(minFactor, replicas.current().length);
+        targetFactor = Math.max(minFactor, replicas.target().length);
+    }
+
+    int getAllMask() {
+        return currentMask | targetMask;
+    }
+
+    /** Returns whether the replicas in mask meet the consistency level both before and after a move. */
+    boolean isSatisfied(ConsistencyLevel consistency, int mask) {
+        return getCount(mask) >= getRequiredCount(consistency)
+                && Integer.bitCount(mask & targetMask) >= consistency.getRequiredCount(targetFactor);
+    }
+
+    /** Returns the replicas that would bring mask closer to the consistency level. */
+    int getUsefulMask(ConsistencyLevel consistency, int mask) {
+        int forCurrent = getCount(mask) < getRequiredCount(consistency) ? currentMask : 0;
+        int forTarget = Integer.bitCount(mask & targetMask) < consistency.getRequiredCount(targetFactor) ? targetMask : 0;
+        return (forCurrent | forTarget) & ~mask;
+    }
+
+    /** Returns the replicas that stay through a move, each of which counts toward both quorums. */
+    int getRetainedMask() {
+        return currentMask & targetMask;
+    }
+
+    int getRequiredCount(ConsistencyLevel consistency) {
+        return consistency.getRequiredCount(currentFactor);
+    }
+
+    /** Returns how many of the replicas in mask count toward {@link #getRequiredCount}. */
+    int getCount(int mask) {
+        return Integer.bitCount(mask & currentMask);
+    }
+}

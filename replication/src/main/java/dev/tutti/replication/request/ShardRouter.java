@@ -1,0 +1,82 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** Takes each request from the loop that received it to the coordinator of the shard that owns its range, and back. */
+public final class ShardRouter implements DataService {
+    private record Link(Coordinator coordinator, Executor outbound, Executor inbound) {}
+
+    private final int homeShard;
+    private final Coordinator home;
+    private final Link[] links;
+    private final int rangeCount;
+
+    public ShardRouter(List<Coordinator> coordinators, int homeShard, int rangeCount) {
+        this.homeShard = homeShard;
+        this.rangeCount = rangeCount;
+        home = coordinators.get(homeShard);
+        EventLoop homeLoop = home.shard.loop();
+        links = coordinators.stream()
+                .map(owner -> new Link(owner, new BatchingExecutor(homeLoop, owner.shard.loop()), new BatchingExecutor(owner.shard.loop(), homeLoop)))
+                .toArray(Link[]::new);
+    }
+
+    @Override
+    public long generateTimestamp() {
+        return home.stampClock.generateStamp();
+    }
+
+    @Override
+    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        int shard = getShard(mutation.key());
+        if (shard == homeShard) {
+            home.write(mutation, consistency, callback);
+        } else {
+            Link link = links[shard];
+            link.outbound.execute(() -> link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        read(command, false, consistency, callback);
+    }
+
+    void read(ReadCommand command, boolean isListing, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        int shard = getShard(command.key());
+        if (shard == homeShard) {
+            home.read(command, isListing, consistency, callback);
+        } else {
+            Link link = links[shard];
+            link.outbound.execute(() -> link.coordinator.read(command, isListing, consistency, new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void listPartitions(ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, callback).start();
+    }
+
+    private int getShard(PartitionKey key) {
+        return Tokens.getRange(key.token(), rangeCount) % links.length;
+    }
+
+    private record ReturningCallback<T>(Executor inbound, RequestCallback<T> callback) implements RequestCallback<T> {
+        @Override
+        public void onSuccess(T result) {
+            inbound.execute(() -> callback.onSuccess(result));
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            inbound.execute(() -> callback.onFailure(failure));
+        }
+    }
+}

@@ -1,0 +1,86 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.replica.ReplicaStatus;
+
+/** Sends a stamped mutation to all live replicas. It outlives its request to leave hints for those that miss it. */
+final class WriteAttempt extends Attempt {
+    private final WriteRequest write;
+    private final Mutation mutation;
+
+    /** The replicas that missed the write for a reason that a hint can overcome. */
+    private int missedMask;
+
+    WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
+        super(write, route, nowNanos);
+        this.write = write;
+        this.mutation = mutation;
+    }
+
+    void start(Mutation.Times times, int aliveMask) {
+        activate();
+        coordinator.inFlightBytes += mutation.rows().length;
+        awaitedMask = route.getAllMask();
+        for (int slot = 0; slot < route.peers.length && isActive(); slot++) {
+            if (slot == route.localSlot) {
+                coordinator.replica.write(route.fence, mutation, times, this);
+            } else if ((aliveMask & (1 << slot)) == 0 || !send(slot)) {
+                receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+            }
+        }
+    }
+
+    private boolean send(int slot) {
+        ByteWriter message = beginMessage(slot);
+        mutation.writeTo(message);
+        return coordinator.shard.transport().send(route.peers[slot].endpoint, MessageType.WRITE_REQUEST, message);
+    }
+
+    @Override
+    void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
+        if (status == ReplicaStatus.OK) {
+            succeededMask |= 1 << slot;
+            if (!write.isFinished() && isSatisfied(succeededMask)) {
+                write.succeed(WriteAcknowledgement.DURABLE, coordinator.shard.getMonotonicNanos());
+            }
+        } else {
+            handleRefusal(slot, status, detail);
+        }
+        if (isActive() && (awaitedMask == 0 || (write.isFinished() && coordinator.isRetainingTooMuch()))) {
+            deactivate();
+        }
+    }
+
+    private void handleRefusal(int slot, ReplicaStatus status, long detail) {
+        recordRefusal(slot, status);
+        if (status == ReplicaStatus.UNREACHABLE || status == ReplicaStatus.OVERLOADED) {
+            missedMask |= 1 << slot;
+        }
+        boolean canOutstampSeal = status == ReplicaStatus.SEALED && coordinator.stampClock.advancePast(detail);
+        if (write.isFinished()) {
+            return;
+        }
+        if (status == ReplicaStatus.STALE_METADATA) {
+            retryAtEpoch(slot, detail);
+        } else if (canOutstampSeal) {
+            deactivate();
+            write.retry(describeFailure());
+        } else if (!isSatisfied(succeededMask | awaitedMask)) {
+            write.fail(describeFailure());
+        }
+    }
+
+    @Override
+    void deactivate() {
+        super.deactivate();
+        coordinator.inFlightBytes -= mutation.rows().length;
+        if (isSatisfied(succeededMask)) {
+            for (int mask = missedMask | awaitedMask; mask != 0; mask &= mask - 1) {
+                coordinator.hints.add(route.peers[Integer.numberOfTrailingZeros(mask)].endpoint, mutation);
+            }
+        }
+    }
+}

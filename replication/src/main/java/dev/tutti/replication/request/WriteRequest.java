@@ -1,0 +1,47 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.Mutation;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Stamps a mutation and checks its timestamps. Each attempt gets a new stamp. */
+final class WriteRequest extends Request<WriteAcknowledgement> {
+    /** A timestamp further ahead would keep every other write from changing its cell for that long. */
+    private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.HOURS.toMicros(1);
+
+    private final Mutation mutation;
+    private boolean wasSent;
+
+    WriteRequest(Coordinator coordinator, Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        super(coordinator, mutation.key(), consistency, callback);
+        this.mutation = mutation;
+    }
+
+    @Override
+    @Nullable
+    RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
+        long stamp = coordinator.stampClock.generateStamp();
+        // Storage and hints may still hold the rows of an earlier attempt.
+        Mutation stamped = wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
+        stamped.assignStamp(stamp);
+        Mutation.Times times = stamped.computeTimes();
+        if (times.maxTimestamp() > stamp + MAX_TIMESTAMP_LEAD_MICROS) {
+            return new RequestFailure.Invalid("timestamp " + times.maxTimestamp() + " is more than one hour ahead of the"
+                    + " coordinator's clock " + stamp + "; timestamps are microseconds since the Unix epoch");
+        }
+        if (table.gracePolicy().isBackdated(times.minTimestamp(), stamp)) {
+            return new RequestFailure.Invalid("timestamp " + times.minTimestamp() + " is older than the grace period of table "
+                    + table.name() + ", which admits timestamps above " + table.gracePolicy().getRefusalHorizonMicros(stamp)
+                    + "; timestamps are microseconds since the Unix epoch");
+        }
+        wasSent = true;
+        new WriteAttempt(this, route, stamped, nowNanos).start(times, aliveMask);
+        return null;
+    }
+
+    @Override
+    String describeShortfall(String cause) {
+        return "The outcome of the write is unknown; consistency level " + consistency + " was not confirmed: " + cause;
+    }
+}
