@@ -47,6 +47,7 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
 
     /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was adopted. */
     public CompletableFuture<Boolean> fetchEpoch(long epoch, String sourceAddress) {
-        return cluster.fetchEpoch(epoch, sourceAddress).handleAsync((_, _) -> refresh().getEpoch() >= epoch, loop);
+        return cluster.fetchEpoch(epoch, sourceAddress)
+                .handleAsync((_, _) -> refresh().getEpoch() >= epoch, loop);
     }
 }

@@ -30,7 +30,8 @@ public final class HintService {
 
     record HintReceipt(int hintCount) {}
 
-    private static final RpcMethod<HintBatch, HintReceipt> DELIVER = new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
+    private static final RpcMethod<HintBatch, HintReceipt> DELIVER =
+            new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
     private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -72,7 +73,9 @@ public final class HintService {
     }
 
     public long getStoredCount() {
-        return deliveries.values().stream().mapToLong(delivery -> delivery.queue.getCount()).sum();
+        return deliveries.values().stream()
+                .mapToLong(delivery -> delivery.queue.getCount())
+                .sum();
     }
 
     public long getDeliveredCount() {
@@ -103,8 +106,10 @@ public final class HintService {
         int range = Tokens.getRange(hint.key().token(), metadata.getRangeCount());
         ReplicaSet replicas = metadata.getReplicaSet(table.keyspaceId(), range);
         int nodeId = shard.cluster().getLocalNodeId();
-        if (replicas.isMember(nodeId) && metadata.getEndpoint(nodeId, range).equals(shard.rpc().getLocalEndpoint())) {
-            replica.write(new Fence(metadata.getEpoch(), replicas.version()), hint, hint.computeTimes(), (_, _, _) -> {});
+        if (replicas.isMember(nodeId)
+                && metadata.getEndpoint(nodeId, range).equals(shard.rpc().getLocalEndpoint())) {
+            replica.write(
+                    new Fence(metadata.getEpoch(), replicas.version()), hint, hint.computeTimes(), (_, _, _) -> {});
         }
     }
 
@@ -117,7 +122,10 @@ public final class HintService {
 
         Delivery(Endpoint target) {
             this.target = target;
-            shard.loop().requireSuccess(shard.loop().delay(RETRY_DELAY_NANOS).thenCompose(_ -> Futures.repeatWhile(shard.loop(), this::deliverBatch)));
+            shard.loop()
+                    .requireSuccess(shard.loop()
+                            .delay(RETRY_DELAY_NANOS)
+                            .thenCompose(_ -> Futures.repeatWhile(shard.loop(), this::deliverBatch)));
         }
 
         void add(Mutation mutation) {
@@ -155,7 +163,8 @@ public final class HintService {
             }
             return shard.loop()
                     .delay(isAbandoned ? MAX_OUTAGE_NANOS / 10 : RETRY_DELAY_NANOS)
-                    .thenApply(_ -> continueIf(!isAbandoned || shard.metadata().get().getNodeByAddress(target.address()) != null));
+                    .thenApply(_ -> continueIf(
+                            !isAbandoned || shard.metadata().get().getNodeByAddress(target.address()) != null));
         }
 
         private boolean continueIf(boolean hasWork) {

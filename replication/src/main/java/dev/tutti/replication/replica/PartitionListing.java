@@ -30,7 +30,10 @@ public final class PartitionListing {
         var writer = new RowListWriter();
         var rowKey = new ByteWriter();
         for (PartitionKey key : keys) {
-            rowKey.clear().writeByte(RowKeys.REGULAR).writeLong(key.token() ^ Long.MIN_VALUE).writeBytes(key.bytes());
+            rowKey.clear()
+                    .writeByte(RowKeys.REGULAR)
+                    .writeLong(key.token() ^ Long.MIN_VALUE)
+                    .writeBytes(key.bytes());
             writer.beginRow(rowKey.array(), 0, rowKey.length());
             writer.writeCell(Atoms.ROW_MARKER_COLUMN, null, 0, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0);
             writer.endRow();
@@ -42,7 +45,8 @@ public final class PartitionListing {
         var keys = new ArrayList<PartitionKey>();
         for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
             var rowKey = new ByteReader(row.array(), row.keyOffset() + 1, row.keyLength() - 1);
-            keys.add(new PartitionKey(tableId, rowKey.readLong() ^ Long.MIN_VALUE, rowKey.readBytes(rowKey.remaining())));
+            keys.add(new PartitionKey(
+                    tableId, rowKey.readLong() ^ Long.MIN_VALUE, rowKey.readBytes(rowKey.remaining())));
         }
         return keys;
     }

@@ -80,7 +80,8 @@ public final class Replica {
             return table;
         }
         boolean isCoordinatorBehind = fence.epoch() < metadata.getEpoch();
-        responder.respond(isCoordinatorBehind ? ReplicaStatus.STALE_METADATA : ReplicaStatus.NOT_READY, metadata.getEpoch());
+        responder.respond(
+                isCoordinatorBehind ? ReplicaStatus.STALE_METADATA : ReplicaStatus.NOT_READY, metadata.getEpoch());
         return null;
     }
 
@@ -159,7 +160,8 @@ public final class Replica {
             }
             ReplicaStatus status = switch (convergence.getReadReadiness(table.keyspaceId(), range)) {
                 case READY -> ReplicaStatus.OK;
-                case VOUCHED -> request.hasFlag(ReplicaRead.ACCEPTS_VOUCHED) ? ReplicaStatus.OK : ReplicaStatus.VOUCHED_ONLY;
+                case VOUCHED ->
+                    request.hasFlag(ReplicaRead.ACCEPTS_VOUCHED) ? ReplicaStatus.OK : ReplicaStatus.VOUCHED_ONLY;
                 case NOT_READY -> ReplicaStatus.NOT_READY;
             };
             if (status != ReplicaStatus.OK) {
@@ -175,7 +177,8 @@ public final class Replica {
             long lastToken = Tokens.getLastToken(range, shard.metadata().get().getRangeCount());
             // The builder sets a boundary only when it is offered a row beyond the limit.
             int keyCount = Math.min(command.liveRowLimit(), ReadResultBuilder.MAX_EXAMINED_ROW_COUNT) + 1;
-            var keys = shard.storage().listPartitions(afterKey.tableId(), afterKey.token(), lastToken, afterKey, keyCount);
+            var keys =
+                    shard.storage().listPartitions(afterKey.tableId(), afterKey.token(), lastToken, afterKey, keyCount);
             shard.loop().requireSuccess(keys.handle((listed, failure) -> {
                 if (failure == null) {
                     onResult(listingBuilder.build(command, PartitionListing.encodeRows(listed)));

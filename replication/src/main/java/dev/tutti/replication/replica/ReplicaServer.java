@@ -69,10 +69,13 @@ public final class ReplicaServer {
             return;
         }
         waitingCount++;
-        shard.loop().requireSuccess(shard.metadata().fetchEpoch(fence.epoch(), responder.coordinator.address()).thenRun(() -> {
-            waitingCount--;
-            request.run();
-        }));
+        shard.loop()
+                .requireSuccess(shard.metadata()
+                        .fetchEpoch(fence.epoch(), responder.coordinator.address())
+                        .thenRun(() -> {
+                            waitingCount--;
+                            request.run();
+                        }));
     }
 
     private final class RemoteResponder implements ReplicaResponder {
@@ -90,7 +93,11 @@ public final class ReplicaServer {
 
         @Override
         public void respond(ReplicaStatus status, long detail, ReadResult result) {
-            message.clear().writeLong(requestId).writeByte(slot).writeByte(status.ordinal()).writeVarLong(detail);
+            message.clear()
+                    .writeLong(requestId)
+                    .writeByte(slot)
+                    .writeByte(status.ordinal())
+                    .writeVarLong(detail);
             result.writeTo(message);
             shard.transport().send(coordinator, type, message);
         }

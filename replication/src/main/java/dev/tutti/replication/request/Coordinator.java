@@ -36,7 +36,12 @@ public final class Coordinator {
 
     private final RequestSettings settings;
 
-    public Coordinator(ShardContext shard, Replica replica, HintService hints, RequestSettings settings, long maxClockOffsetMicros) {
+    public Coordinator(
+            ShardContext shard,
+            Replica replica,
+            HintService hints,
+            RequestSettings settings,
+            long maxClockOffsetMicros) {
         this.shard = shard;
         this.replica = replica;
         this.hints = hints;
@@ -61,7 +66,11 @@ public final class Coordinator {
         }
     }
 
-    void read(ReadCommand command, boolean isListing, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    void read(
+            ReadCommand command,
+            boolean isListing,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback) {
         counters.readCount++;
         if (admit(callback)) {
             new ReadRequest(this, command, isListing, consistency, callback).start();
@@ -79,7 +88,8 @@ public final class Coordinator {
 
     /** Returns whether finished writes should stop waiting for their remaining replicas, and leave hints instead. */
     boolean isRetainingTooMuch() {
-        return attempts.size() - inFlightCount > settings.maxInFlightCount() || inFlightBytes > settings.maxInFlightBytes() / 2;
+        return attempts.size() - inFlightCount > settings.maxInFlightCount()
+                || inFlightBytes > settings.maxInFlightBytes() / 2;
     }
 
     /** Returns whether the route's replica set is still the one in force. */
@@ -90,9 +100,16 @@ public final class Coordinator {
 
     public RequestStatistics getStatistics() {
         return new RequestStatistics(
-                counters.writeCount, counters.readCount, counters.hedgedReadCount, counters.mismatchedReadCount,
-                counters.repairedReadCount, inFlightCount, hints.getStoredBytes(), hints.getStoredCount(),
-                hints.getDeliveredCount(), hints.getDroppedCount());
+                counters.writeCount,
+                counters.readCount,
+                counters.hedgedReadCount,
+                counters.mismatchedReadCount,
+                counters.repairedReadCount,
+                inFlightCount,
+                hints.getStoredBytes(),
+                hints.getStoredCount(),
+                hints.getDeliveredCount(),
+                hints.getDroppedCount());
     }
 
     private void handleReadResponse(Endpoint sender, ByteReader payload) {
@@ -106,7 +123,11 @@ public final class Coordinator {
     private void handleResponse(ByteReader payload) {
         Attempt attempt = attempts.get(payload.readLong());
         if (attempt != null) {
-            attempt.receive(payload.readUnsignedByte(), ReplicaStatus.readFrom(payload), payload.readVarLong(), ReadResult.readFrom(payload));
+            attempt.receive(
+                    payload.readUnsignedByte(),
+                    ReplicaStatus.readFrom(payload),
+                    payload.readVarLong(),
+                    ReadResult.readFrom(payload));
         }
     }
 

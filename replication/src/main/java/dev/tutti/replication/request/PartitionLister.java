@@ -31,7 +31,13 @@ final class PartitionLister {
     private int awaitedCount;
     private @Nullable RequestFailure firstFailure;
 
-    PartitionLister(ShardRouter router, EventLoop loop, int rangeCount, ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+    PartitionLister(
+            ShardRouter router,
+            EventLoop loop,
+            int rangeCount,
+            ListCommand command,
+            ConsistencyLevel consistency,
+            RequestCallback<PartitionPage> callback) {
         this.router = router;
         this.loop = loop;
         this.rangeCount = rangeCount;
@@ -61,7 +67,11 @@ final class PartitionLister {
         int limit = command.limit() - keys.size();
         for (int index = 0; index < results.length; index++) {
             PartitionKey afterKey = index == 0 ? position : getRangeStart(firstRange + index);
-            router.read(PartitionListing.createCommand(afterKey, limit), true, consistency, new RangeCallback(results, index));
+            router.read(
+                    PartitionListing.createCommand(afterKey, limit),
+                    true,
+                    consistency,
+                    new RangeCallback(results, index));
         }
     }
 

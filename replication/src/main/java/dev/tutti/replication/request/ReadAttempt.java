@@ -118,7 +118,9 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = candidateMask; mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
             long moveCost = (route.getRetainedMask() & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
-            long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1)) + moveCost + route.peers[slot].distance;
+            long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1))
+                    + moveCost
+                    + route.peers[slot].distance;
             if (cost < bestCost) {
                 bestSlot = slot;
                 bestCost = cost;

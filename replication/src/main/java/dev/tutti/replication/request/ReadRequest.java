@@ -12,7 +12,12 @@ final class ReadRequest extends Request<ReadResult> {
 
     private final ReadCommand command;
 
-    ReadRequest(Coordinator coordinator, ReadCommand command, boolean isListing, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    ReadRequest(
+            Coordinator coordinator,
+            ReadCommand command,
+            boolean isListing,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback) {
         super(coordinator, command.key(), consistency, callback);
         this.command = command;
         this.isListing = isListing;

@@ -25,8 +25,10 @@ final class Reconciler {
                 boundary = answer.boundary();
             }
         }
-        byte[] rows = merger.mergeRowLists(answers.stream().map(ReadResult::rows).toList());
-        ReadResult merged = builder.build(boundary == null ? command : command.stopAt(boundary, command.liveRowLimit()), rows);
+        byte[] rows =
+                merger.mergeRowLists(answers.stream().map(ReadResult::rows).toList());
+        ReadResult merged =
+                builder.build(boundary == null ? command : command.stopAt(boundary, command.liveRowLimit()), rows);
         if (merged.boundary() != null) {
             boundary = merged.boundary();
         }
@@ -38,6 +40,8 @@ final class Reconciler {
     boolean contains(ReadResult answer, Merge merge) {
         ReadResult own = builder.build(merge.coveredCommand(), answer.rows());
         return own.boundary() == null
-                && own.hasSameContent(builder.build(merge.coveredCommand(), merger.mergeRowLists(answer.rows(), merge.result().rows())));
+                && own.hasSameContent(builder.build(
+                        merge.coveredCommand(),
+                        merger.mergeRowLists(answer.rows(), merge.result().rows())));
     }
 }

@@ -53,9 +53,17 @@ final class RepairAttempt extends ReadAttempt {
         List<CompletableFuture<Void>> pulls = new ArrayList<>();
         for (int mask = sourceMask & ~(1 << slot); mask != 0; mask &= mask - 1) {
             Peer source = route.peers[Integer.numberOfTrailingZeros(mask)];
-            pulls.add(coordinator.shard.convergence().repairPartition(route.peers[slot].endpoint, source.endpoint, route.keyspaceId, command.key()));
+            pulls.add(coordinator
+                    .shard
+                    .convergence()
+                    .repairPartition(route.peers[slot].endpoint, source.endpoint, route.keyspaceId, command.key()));
         }
-        coordinator.shard.loop().requireSuccess(Futures.collect(pulls).handle((_, failure) -> failure == null).thenAccept(isRepaired -> finishPull(slot, isRepaired)));
+        coordinator
+                .shard
+                .loop()
+                .requireSuccess(Futures.collect(pulls)
+                        .handle((_, failure) -> failure == null)
+                        .thenAccept(isRepaired -> finishPull(slot, isRepaired)));
     }
 
     private void finishPull(int slot, boolean isRepaired) {

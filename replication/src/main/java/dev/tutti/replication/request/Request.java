@@ -64,9 +64,12 @@ abstract class Request<T> {
         if (!route.isSatisfied(consistency, aliveMask)) {
             int requiredCount = route.getRequiredCount(consistency);
             int aliveCount = route.getCount(aliveMask);
-            return new RequestFailure.Unavailable(requiredCount, aliveCount,
+            return new RequestFailure.Unavailable(
+                    requiredCount,
+                    aliveCount,
                     "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
-                            + requiredCount + " are required" + (route.isMoving ? ", both before and after a move" : ""));
+                            + requiredCount + " are required"
+                            + (route.isMoving ? ", both before and after a move" : ""));
         }
         attemptCount++;
         return startAttempt(table, route, aliveMask, nowNanos);

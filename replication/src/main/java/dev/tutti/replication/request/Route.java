@@ -66,7 +66,8 @@ final class Route {
     /** Returns the replicas that would bring mask closer to the consistency level. */
     int getUsefulMask(ConsistencyLevel consistency, int mask) {
         int forCurrent = getCount(mask) < getRequiredCount(consistency) ? currentMask : 0;
-        int forTarget = Integer.bitCount(mask & targetMask) < consistency.getRequiredCount(targetFactor) ? targetMask : 0;
+        int forTarget =
+                Integer.bitCount(mask & targetMask) < consistency.getRequiredCount(targetFactor) ? targetMask : 0;
         return (forCurrent | forTarget) & ~mask;
     }
 

@@ -24,7 +24,10 @@ public final class ShardRouter implements DataService {
         home = coordinators.get(homeShard);
         EventLoop homeLoop = home.shard.loop();
         links = coordinators.stream()
-                .map(owner -> new Link(owner, new BatchingExecutor(homeLoop, owner.shard.loop()), new BatchingExecutor(owner.shard.loop(), homeLoop)))
+                .map(owner -> new Link(
+                        owner,
+                        new BatchingExecutor(homeLoop, owner.shard.loop()),
+                        new BatchingExecutor(owner.shard.loop(), homeLoop)))
                 .toArray(Link[]::new);
     }
 
@@ -40,7 +43,8 @@ public final class ShardRouter implements DataService {
             home.write(mutation, consistency, callback);
         } else {
             Link link = links[shard];
-            link.outbound.execute(() -> link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(() ->
+                    link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 
@@ -49,18 +53,24 @@ public final class ShardRouter implements DataService {
         read(command, false, consistency, callback);
     }
 
-    void read(ReadCommand command, boolean isListing, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    void read(
+            ReadCommand command,
+            boolean isListing,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback) {
         int shard = getShard(command.key());
         if (shard == homeShard) {
             home.read(command, isListing, consistency, callback);
         } else {
             Link link = links[shard];
-            link.outbound.execute(() -> link.coordinator.read(command, isListing, consistency, new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(() -> link.coordinator.read(
+                    command, isListing, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 
     @Override
-    public void listPartitions(ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+    public void listPartitions(
+            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, callback).start();
     }
 

@@ -19,7 +19,8 @@ final class StampClock {
     /** Returns a value above the last one, unless the wall clock has jumped back by more than the allowed offset. */
     long generateStamp() {
         long wallMicros = clock.getWallMicros();
-        lastMicros = lastMicros >= wallMicros && lastMicros < wallMicros + maxOffsetMicros ? lastMicros + 1 : wallMicros;
+        lastMicros =
+                lastMicros >= wallMicros && lastMicros < wallMicros + maxOffsetMicros ? lastMicros + 1 : wallMicros;
         return lastMicros;
     }
 

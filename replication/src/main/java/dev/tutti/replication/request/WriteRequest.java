@@ -13,7 +13,11 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
     private final Mutation mutation;
     private boolean wasSent;
 
-    WriteRequest(Coordinator coordinator, Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    WriteRequest(
+            Coordinator coordinator,
+            Mutation mutation,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         super(coordinator, mutation.key(), consistency, callback);
         this.mutation = mutation;
     }
@@ -23,17 +27,21 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
         long stamp = coordinator.stampClock.generateStamp();
         // Storage and hints may still hold the rows of an earlier attempt.
-        Mutation stamped = wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
+        Mutation stamped =
+                wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
         stamped.assignStamp(stamp);
         Mutation.Times times = stamped.computeTimes();
         if (times.maxTimestamp() > stamp + MAX_TIMESTAMP_LEAD_MICROS) {
-            return new RequestFailure.Invalid("timestamp " + times.maxTimestamp() + " is more than one hour ahead of the"
-                    + " coordinator's clock " + stamp + "; timestamps are microseconds since the Unix epoch");
+            return new RequestFailure.Invalid(
+                    "timestamp " + times.maxTimestamp() + " is more than one hour ahead of the"
+                            + " coordinator's clock " + stamp + "; timestamps are microseconds since the Unix epoch");
         }
         if (table.gracePolicy().isBackdated(times.minTimestamp(), stamp)) {
-            return new RequestFailure.Invalid("timestamp " + times.minTimestamp() + " is older than the grace period of table "
-                    + table.name() + ", which admits timestamps above " + table.gracePolicy().getRefusalHorizonMicros(stamp)
-                    + "; timestamps are microseconds since the Unix epoch");
+            return new RequestFailure.Invalid(
+                    "timestamp " + times.minTimestamp() + " is older than the grace period of table "
+                            + table.name() + ", which admits timestamps above "
+                            + table.gracePolicy().getRefusalHorizonMicros(stamp)
+                            + "; timestamps are microseconds since the Unix epoch");
         }
         wasSent = true;
         new WriteAttempt(this, route, stamped, nowNanos).start(times, aliveMask);
