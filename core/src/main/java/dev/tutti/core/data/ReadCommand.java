@@ -4,7 +4,10 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A read of one partition: its header, and the regular rows in slices.
@@ -45,10 +48,14 @@ public record ReadCommand(
         return restrictTo(isReversed ? selectFrom(boundary) : selectBelow(boundary), newLiveRowLimit);
     }
 
-    /** Returns whether the read reaches one boundary before another. */
-    public boolean isBefore(byte[] boundary, byte[] otherBoundary) {
-        int order = Arrays.compareUnsigned(boundary, otherBoundary);
-        return isReversed ? order > 0 : order < 0;
+    /** Returns the first boundary of the answers that the read reaches, or null if none has one. */
+    public byte @Nullable [] findNearestBoundary(List<ReadResult> answers) {
+        Comparator<byte[]> ascending = Arrays::compareUnsigned;
+        return answers.stream()
+                .map(ReadResult::boundary)
+                .filter(Objects::nonNull)
+                .min(isReversed ? ascending.reversed() : ascending)
+                .orElse(null);
     }
 
     private static RowSlice selectBelow(byte[] boundary) {

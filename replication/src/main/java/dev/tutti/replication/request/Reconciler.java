@@ -19,12 +19,7 @@ final class Reconciler {
      * might be deleted; the result is then short, and the caller reads on.
      */
     Merge merge(ReadCommand command, List<ReadResult> answers) {
-        byte[] boundary = null;
-        for (ReadResult answer : answers) {
-            if (answer.boundary() != null && (boundary == null || command.isBefore(answer.boundary(), boundary))) {
-                boundary = answer.boundary();
-            }
-        }
+        byte[] boundary = command.findNearestBoundary(answers);
         byte[] rows =
                 merger.mergeRowLists(answers.stream().map(ReadResult::rows).toList());
         ReadResult merged =

@@ -1,0 +1,13 @@
+package dev.tutti.replication;
+
+import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.replication.request.RequestStatistics;
+import dev.tutti.storage.StorageStatistics;
+
+/**
+ * A snapshot of one shard.
+ *
+ * @param backgroundShare the seconds of background work that the shard may now do per second
+ */
+public record ShardStatus(
+        RequestStatistics requests, ConvergenceStatus convergence, StorageStatistics storage, double backgroundShare) {}

@@ -1,0 +1,96 @@
+package dev.tutti.replication.verify;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.verify.VerifyProtocol.DigestPage;
+import dev.tutti.replication.verify.VerifyProtocol.DigestRequest;
+import dev.tutti.replication.verify.VerifyProtocol.PartitionDigest;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Hashes the live atoms of one page of partitions, in background slices. */
+final class DigestScan {
+    private static final int MAX_PAGE_BYTES = 512 << 10;
+    private static final int DIGEST_OVERHEAD_BYTES = 64;
+    private static final int MAX_SLICE_BYTES = 512 << 10;
+
+    private final PartitionScanner scanner;
+    private final Predicate<AtomCursor> liveFilter;
+    private final RowListWriter liveRow = new RowListWriter();
+    private final List<PartitionDigest> digests = new ArrayList<>();
+    private int pageBytes;
+    private boolean isInPartition;
+    private long hash;
+    private long rowCount;
+    private @Nullable PartitionKey lastKey;
+
+    private DigestScan(PartitionScanner scanner, DigestRequest request) {
+        this.scanner = scanner;
+        liveFilter = atom ->
+                atom.isLive(request.nowSeconds()) && !request.hiddenColumnIds().contains(atom.columnId());
+    }
+
+    static CompletableFuture<DigestPage> computePage(ShardContext shard, DigestRequest request) {
+        PartitionScanner scanner = shard.storage()
+                .openScanner(new ScanRequest(
+                        List.of(request.tableId()),
+                        BitSet.valueOf(request.rangeWords()),
+                        ScanRequest.ALL_STAMPS,
+                        request.afterKey()));
+        var scan = new DigestScan(scanner, request);
+        return Futures.repeatWhile(shard.loop(), () -> shard.scheduler().runBlocking(JobKind.AUDIT, scan::scanSlice))
+                .whenComplete((_, _) -> scanner.close())
+                .thenApply(_ -> new DigestPage(scan.digests, scan.lastKey));
+    }
+
+    /** Returns whether the page needs a further slice. */
+    private boolean scanSlice() throws StorageException {
+        for (int sliceBytes = 0; sliceBytes < MAX_SLICE_BYTES; ) {
+            if (!isInPartition && !scanner.nextPartition()) {
+                return false;
+            }
+            isInPartition = scanner.nextRow();
+            if (isInPartition) {
+                sliceBytes += scanner.getRow().rowLength();
+                addRow();
+            } else if (endPartition()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void addRow() {
+        ByteWriter output = liveRow.output().clear();
+        if (liveRow.copyRow(scanner.getRow(), liveFilter)) {
+            hash += Bytes.computeHash(output.array(), 0, output.length());
+            rowCount++;
+        }
+    }
+
+    /** Returns whether the page is full. */
+    private boolean endPartition() {
+        PartitionKey key = scanner.getPartitionKey();
+        if (rowCount > 0) {
+            digests.add(new PartitionDigest(key, hash, rowCount));
+        }
+        hash = 0;
+        rowCount = 0;
+        pageBytes += DIGEST_OVERHEAD_BYTES + key.bytes().length;
+        lastKey = pageBytes >= MAX_PAGE_BYTES ? key : null;
+        return lastKey != null;
+    }
+}

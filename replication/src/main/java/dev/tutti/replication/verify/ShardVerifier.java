@@ -1,0 +1,106 @@
+package dev.tutti.replication.verify;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.verify.VerifyProtocol.JobPoll;
+import dev.tutti.replication.verify.VerifyProtocol.JobState;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.StorageException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Serves one shard's copy for comparison, and compares its share of the ranges. Confined to the shard's event loop. */
+public final class ShardVerifier {
+    private static final int MAX_JOB_COUNT = 4;
+    private static final long MAX_POLL_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ShardContext shard;
+    private final SequencedMap<Long, CompletableFuture<VerifyReport>> jobs = new LinkedHashMap<>();
+
+    public ShardVerifier(ShardContext shard) {
+        this.shard = shard;
+    }
+
+    public void start() {
+        shard.rpc().register(VerifyProtocol.POLL, this::pollJob);
+        shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> DigestScan.computePage(shard, request));
+        shard.rpc().register(VerifyProtocol.READ, (_, command) -> readLocally(command));
+    }
+
+    private CompletableFuture<JobState> pollJob(Endpoint sender, JobPoll poll) {
+        if (!jobs.containsKey(poll.jobId()) && jobs.size() == MAX_JOB_COUNT) {
+            jobs.values().removeIf(CompletableFuture::isDone);
+            if (jobs.size() == MAX_JOB_COUNT) {
+                return CompletableFuture.failedFuture(
+                        new IllegalStateException(MAX_JOB_COUNT + " verifications are already running"));
+            }
+        }
+        CompletableFuture<VerifyReport> job = jobs.computeIfAbsent(
+                poll.jobId(),
+                _ -> shard.metadata()
+                        .fetchEpoch(poll.epoch(), sender.address())
+                        .thenCompose(_ -> compareOwnRanges(poll.epoch())));
+        return job.thenApply(JobState::new)
+                .applyToEither(
+                        shard.loop().delay(MAX_POLL_WAIT_NANOS).thenApply(_ -> new JobState(null)), state -> state);
+    }
+
+    private CompletableFuture<VerifyReport> compareOwnRanges(long epoch) {
+        ClusterMetadata metadata = shard.metadata().get();
+        if (metadata.getEpoch() != epoch) {
+            return CompletableFuture.failedFuture(new IllegalStateException("the epoch is " + metadata.getEpoch()
+                    + " instead of " + epoch + "; retry when placement and schema are stable"));
+        }
+        var report = CompletableFuture.completedFuture(VerifyReport.EMPTY);
+        for (TableMetadata table : metadata.getTables()) {
+            for (var group : groupOwnRanges(metadata, table.keyspaceId()).entrySet()) {
+                var comparison = new ReplicaComparison(shard, table, group.getValue(), group.getKey());
+                report = report.thenCompose(previous -> comparison.run().thenApply(previous::combine));
+            }
+        }
+        return report;
+    }
+
+    /** Groups by their replicas the ranges that this shard compares. Each range is compared by exactly one replica. */
+    private Map<List<Endpoint>, BitSet> groupOwnRanges(ClusterMetadata metadata, int keyspaceId) {
+        Map<List<Endpoint>, BitSet> groups = new LinkedHashMap<>();
+        for (int index = 0; index < metadata.getRangeCount(); index++) {
+            int range = index;
+            int[] nodeIds = metadata.getReplicaSet(keyspaceId, range).current();
+            int comparingNodeId = nodeIds[(int) ((long) range * nodeIds.length / metadata.getRangeCount())];
+            if (metadata.getEndpoint(comparingNodeId, range).equals(shard.rpc().getLocalEndpoint())) {
+                List<Endpoint> replicas = Arrays.stream(nodeIds)
+                        .mapToObj(nodeId -> metadata.getEndpoint(nodeId, range))
+                        .toList();
+                groups.computeIfAbsent(replicas, _ -> new BitSet()).set(range);
+            }
+        }
+        return groups;
+    }
+
+    private CompletableFuture<ReadResult> readLocally(ReadCommand command) {
+        var answer = new CompletableFuture<ReadResult>();
+        shard.storage().read(command, new ReadCallback() {
+            @Override
+            public void onResult(ReadResult result) {
+                answer.complete(result);
+            }
+
+            @Override
+            public void onFailure(StorageException failure) {
+                answer.completeExceptionally(failure);
+            }
+        });
+        return answer;
+    }
+}

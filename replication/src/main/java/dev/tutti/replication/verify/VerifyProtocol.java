@@ -1,0 +1,40 @@
+package dev.tutti.replication.verify;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages by which copies are compared. None of them changes data or depends on a watermark. */
+final class VerifyProtocol {
+    /** Starts the job on its first arrival. All shards compare the placement of one epoch. */
+    record JobPoll(long jobId, long epoch) {}
+
+    /** @param report null while the job is running */
+    record JobState(@Nullable VerifyReport report) {}
+
+    /** @param rangeWords the words of a bit set of ranges */
+    record DigestRequest(
+            int tableId,
+            long[] rangeWords,
+            @Nullable PartitionKey afterKey,
+            long nowSeconds,
+            List<Integer> hiddenColumnIds) {}
+
+    /** A hash of a partition's live atoms. */
+    record PartitionDigest(PartitionKey key, long hash, long rowCount) {}
+
+    /** @param lastKey the partition at which the page ends, or null if the scan is complete */
+    record DigestPage(
+            List<PartitionDigest> digests, @Nullable PartitionKey lastKey) {}
+
+    static final RpcMethod<JobPoll, JobState> POLL = new RpcMethod<>("verify.poll", JobPoll.class, JobState.class);
+    static final RpcMethod<DigestRequest, DigestPage> DIGEST =
+            new RpcMethod<>("verify.digest", DigestRequest.class, DigestPage.class);
+    static final RpcMethod<ReadCommand, ReadResult> READ =
+            new RpcMethod<>("verify.read", ReadCommand.class, ReadResult.class);
+
+    private VerifyProtocol() {}
+}
