@@ -34,7 +34,7 @@ public final class SessionPool implements AutoCloseable {
     /** The protocol has 32,768 stream identifiers per connection. */
     public static final int MAX_REQUESTS_PER_CONNECTION = 32_000;
 
-    private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration SCHEMA_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration SCHEMA_POLL_INTERVAL = Duration.ofMillis(200);
 
     private final ConnectionSettings settings;

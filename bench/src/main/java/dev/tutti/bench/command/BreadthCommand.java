@@ -25,7 +25,7 @@ public final class BreadthCommand extends ReportingCommand {
     ShellClusterControl cluster = new ShellClusterControl();
 
     @Option(names = "--cases", paramLabel = "REGEX", description = "Runs the cases whose name contains a match.")
-    Pattern caseFilter = Pattern.compile(".");
+    Pattern caseFilter = Pattern.compile(".*");
 
     @Option(names = "--consistency", split = ",", paramLabel = "LEVEL", description = "Levels at which each case runs.")
     List<DefaultConsistencyLevel> levels =

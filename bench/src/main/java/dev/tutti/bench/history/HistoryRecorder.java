@@ -102,8 +102,7 @@ public final class HistoryRecorder {
         int cellMask = switch (random.nextInt(10)) {
             case 0, 1, 2 -> 1 << (2 * row + (delete ? 0 : random.nextInt(2)));
             case 3, 4, 5, 6 -> rowMask;
-            case 7, 8 ->
-                delete ? chooseRange(random) : rowMask | (random.nextInt() & random.nextInt() & Event.ALL_CELLS);
+            case 7, 8 -> delete ? chooseRange(random) : rowMask | random.nextInt(Event.ALL_CELLS);
             default -> Event.ALL_CELLS;
         };
         return new Request(

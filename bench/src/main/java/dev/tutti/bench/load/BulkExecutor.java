@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a finite set of idempotent requests as fast as the cluster takes them, retrying each until it succeeds. */
 public final class BulkExecutor {
-    private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
 
     private BulkExecutor() {}

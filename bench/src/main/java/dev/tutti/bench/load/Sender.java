@@ -3,6 +3,7 @@ package dev.tutti.bench.load;
 import dev.tutti.bench.client.Failures;
 import dev.tutti.bench.client.SessionPool;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -72,7 +73,7 @@ final class Sender implements Runnable {
         sample.writeMicros.add(writeMicros.getIntervalHistogram());
         sample.sendDelayMicros.add(sendDelayMicros.getIntervalHistogram());
         sample.errorMicros.add(errorMicros.getIntervalHistogram());
-        for (String errorClass : errorCounts.keySet()) {
+        for (String errorClass : List.copyOf(errorCounts.keySet())) {
             sample.errorCounts.merge(errorClass, errorCounts.remove(errorClass), Long::sum);
         }
     }
