@@ -57,7 +57,7 @@ public final class BreadthCommand extends ReportingCommand {
     @Override
     Report createReport(Progress progress) throws IOException, InterruptedException {
         var suite = new BreadthSuite(caseFilter, levels, new Pace.Saturation(concurrency), warmUp, duration, seed);
-        var run = new BenchRun(cluster, duration, connection.requestTimeout, progress);
+        var run = new BenchRun(cluster.getEffectiveControl(), duration, connection.requestTimeout, progress);
         try (SessionPool pool = SessionPool.connect(connection.createSettings(true))) {
             suite.execute(run, pool);
         }

@@ -65,14 +65,25 @@ final class ShellClusterControl implements ClusterControl {
     @Nullable
     String countersCommand;
 
+    /** Takes the place of the options, when the program that runs the command controls the cluster itself. */
+    @Nullable
+    ClusterControl providedControl;
+
     private record Result(int exitCode, String output) {}
 
     /** Fails before any load is sent if a command that fault scenarios need is missing. */
     void requireFaultCommands() {
+        if (providedControl != null) {
+            return;
+        }
         if (killCommand == null || restartCommand == null || convergedCommand == null || verifyCommand == null) {
             throw new IllegalArgumentException(
                     "this scenario needs --kill-command, --restart-command, --converged-command and --verify-command");
         }
+    }
+
+    ClusterControl getEffectiveControl() {
+        return providedControl == null ? this : providedControl;
     }
 
     @Override

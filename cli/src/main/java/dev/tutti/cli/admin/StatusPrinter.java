@@ -1,0 +1,127 @@
+package dev.tutti.cli.admin;
+
+import static dev.tutti.cli.support.Quantities.formatBytes;
+import static dev.tutti.cli.support.Quantities.formatCount;
+import static dev.tutti.cli.support.Quantities.formatMicros;
+import static dev.tutti.cli.support.Quantities.formatPercent;
+import static dev.tutti.cli.support.Quantities.formatSeconds;
+
+import dev.tutti.cli.support.TextTable;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.NodeReport;
+import java.io.PrintWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Prints a cluster's status on one screen, whatever the number of nodes. */
+final class StatusPrinter {
+    static final int MAX_LISTED_COUNT = 24;
+
+    private static final List<String> MEASUREMENT_HEADERS =
+            List.of("requests/s", "p99", "repair lag", "hints", "tombstones", "data");
+
+    private StatusPrinter() {}
+
+    static void printStatus(ClusterStatus status, boolean listsAllNodes, PrintWriter output) {
+        ClusterStatus.Summary total = status.total();
+        output.printf(
+                "%d of %s up, %d serving, at epoch %d as seen by %s.%n%n",
+                total.upCount(),
+                formatCount(total.nodeCount(), "node"),
+                total.servingCount(),
+                status.epoch(),
+                status.reportingAddress());
+        printRacks(status, output);
+        List<MemberStatus> nodes = listsAllNodes || status.nodes().size() <= MAX_LISTED_COUNT
+                ? status.nodes()
+                : status.nodes().stream()
+                        .filter(node -> !Statuses.isHealthy(node))
+                        .limit(MAX_LISTED_COUNT)
+                        .toList();
+        if (!nodes.isEmpty()) {
+            output.println();
+            printNodes(nodes, output);
+        }
+        if (nodes.size() < status.nodes().size()) {
+            output.println("(" + formatCount(status.nodes().size() - nodes.size(), "more node") + " with --nodes)");
+        }
+        if (!status.moves().isEmpty() || !status.warnings().isEmpty()) {
+            output.println();
+        }
+        status.moves().forEach(move -> output.println("Moving " + describeMove(move) + "."));
+        status.warnings().stream()
+                .limit(listsAllNodes ? Long.MAX_VALUE : MAX_LISTED_COUNT)
+                .forEach(warning -> output.println("Warning: " + warning));
+    }
+
+    static String describeMove(NodeReport.Move move) {
+        return "%s: %s of %s, %s received%s"
+                .formatted(
+                        move.keyspace(),
+                        formatCount(move.completedRangeCount()),
+                        formatCount(move.totalRangeCount(), "range"),
+                        formatBytes(move.receivedBytes()),
+                        move.remainingSeconds() < 0
+                                ? ""
+                                : ", about " + formatSeconds(move.remainingSeconds()) + " left");
+    }
+
+    private static void printRacks(ClusterStatus status, PrintWriter output) {
+        var table = new TextTable(concatenate(List.of("rack", "nodes", "up", "serving"), MEASUREMENT_HEADERS));
+        for (ClusterStatus.Summary rack : status.racks()) {
+            table.addRow(
+                    rack.name(),
+                    rack.nodeCount(),
+                    rack.upCount(),
+                    rack.servingCount(),
+                    formatCount(rack.requestsPerSecond()),
+                    formatMicros(rack.maxP99Micros()),
+                    formatSeconds(rack.maxRepairLagMillis() / 1e3),
+                    formatCount(rack.hintCount()),
+                    formatCount(rack.tombstoneCount()),
+                    formatBytes(rack.dataBytes()));
+        }
+        table.print(output);
+    }
+
+    private static void printNodes(List<MemberStatus> nodes, PrintWriter output) {
+        var table = new TextTable(concatenate(List.of("node", "rack", "state", "owns"), MEASUREMENT_HEADERS));
+        for (MemberStatus node : nodes) {
+            var identity = List.of(node.address(), node.rack(), describeState(node), formatPercent(node.ownership()));
+            table.addRow(concatenate(identity, formatMeasurements(node)).toArray());
+        }
+        table.print(output);
+    }
+
+    private static List<String> formatMeasurements(MemberStatus node) {
+        NodeReport report = node.report();
+        if (report == null) {
+            return Collections.nCopies(MEASUREMENT_HEADERS.size(), "-");
+        }
+        return List.of(
+                formatCount(report.requestsPerSecond()),
+                formatMicros(report.p99Micros()),
+                formatSeconds(report.repairLagMillis() / 1e3),
+                formatCount(report.hintCount()),
+                formatCount(report.tombstoneCount()),
+                formatBytes(report.dataBytes()));
+    }
+
+    private static String describeState(MemberStatus node) {
+        NodeReport report = node.report();
+        String state;
+        if (report != null) {
+            state = report.state() + (report.unreadyRangeCount() > 0 ? ", catching up" : "");
+        } else {
+            state = node.isUp() ? "no answer" : "down";
+        }
+        return (state + (Statuses.isSettled(node) ? "" : ", " + node.membership())).toLowerCase(Locale.ROOT);
+    }
+
+    private static List<String> concatenate(List<String> first, List<String> second) {
+        return Stream.concat(first.stream(), second.stream()).toList();
+    }
+}

@@ -1,0 +1,63 @@
+package dev.tutti.cli.local;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The command-line form of {@link ClusterLayout}. Null means that an option was not given. */
+final class LayoutOptions {
+    static final ClusterLayout DEFAULT_LAYOUT = ClusterLayout.create(3, "127.0.0", Map.of());
+
+    @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of nodes (default: 3).")
+    @Nullable
+    Integer nodeCount;
+
+    @Option(names = "--racks", paramLabel = "COUNT", description = "The number of racks (default: 3).")
+    @Nullable
+    Integer rackCount;
+
+    @Option(names = "--subnet", paramLabel = "A.B.C", description = "Node i listens on A.B.C.i (default: 127.0.0).")
+    @Nullable
+    String subnet;
+
+    @Option(
+            names = "--set",
+            paramLabel = "KEY=VALUE",
+            description = "Set a configuration key on every node. Repeatable.")
+    Map<String, String> settings = new LinkedHashMap<>();
+
+    @Option(
+            names = "--cpus",
+            split = ":",
+            paramLabel = "CPUS",
+            description = "Pin the nodes to these CPU lists in turn, such as 0-1:2-3:4-5.")
+    @Nullable
+    List<String> cpuLists;
+
+    @Option(
+            names = "--heap-size",
+            paramLabel = "SIZE",
+            description = "Each node's heap, committed at start (default: a share of the memory, growing up to 2g).")
+    @Nullable
+    String heapSize;
+
+    @Option(names = "--secure", description = "Generate credentials, and require TLS and logins.")
+    boolean secure;
+
+    ClusterLayout override(ClusterLayout base) {
+        var allSettings = new TreeMap<>(base.settings());
+        allSettings.putAll(settings);
+        return new ClusterLayout(
+                Objects.requireNonNullElse(nodeCount, base.nodeCount()),
+                Objects.requireNonNullElse(rackCount, base.rackCount()),
+                Objects.requireNonNullElse(subnet, base.subnet()),
+                allSettings,
+                Objects.requireNonNullElse(cpuLists, base.cpuLists()),
+                Objects.requireNonNullElse(heapSize, base.heapSize()),
+                secure || base.isSecure());
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tutti.cli.shell;
+
+import com.datastax.oss.driver.api.core.CqlIdentifier;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
+import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
+import dev.tutti.cli.support.CommandException;
+import java.nio.charset.Charset;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.QuoteMode;
+
+/**
+ * The shell's COPY statement, resolved against the schema.
+ *
+ * @param columns the listed columns, or all of the table's
+ * @param delimiter empty to infer it from the header on import, and otherwise to use a comma
+ */
+record CopyStatement(
+        TableMetadata table,
+        List<ColumnMetadata> columns,
+        boolean isImport,
+        Path file,
+        Optional<String> delimiter,
+        boolean hasHeader,
+        int skippedLineCount,
+        Charset encoding,
+        boolean escapesFormulas) {
+
+    static final String USAGE = "COPY [keyspace.]table [(column, ...)] FROM|TO 'file' [WITH option = value [AND ...]]";
+    static final List<String> OPTION_NAMES = List.of("HEADER", "DELIMITER", "ENCODING", "SKIPROWS", "ESCAPEFORMULAS");
+
+    private static final String NAME = "\\w+|\"(?:[^\"]|\"\")+\"";
+    private static final String STRING = "'(?:[^']|'')*'";
+    private static final Pattern STATEMENT = Pattern.compile(
+            "COPY\\s+(?:(?<keyspace>" + NAME + ")\\.)?(?<table>" + NAME + ")\\s*(?:\\((?<columns>[^)]+)\\))?"
+                    + "\\s*(?<direction>FROM|TO)\\s*(?<file>" + STRING + ")(?:\\s*WITH\\s(?<options>.+))?",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+    private static final Pattern OPTION = Pattern.compile(
+            "\\s*(?<name>\\w+)\\s*=\\s*(?<value>\\w+|" + STRING + ")\\s*(?:AND\\s|$)", Pattern.CASE_INSENSITIVE);
+
+    static CopyStatement parse(String text, CqlSession session) {
+        Matcher matcher = STATEMENT.matcher(text);
+        if (!matcher.matches()) {
+            throw new CommandException("expected " + USAGE);
+        }
+        TableMetadata table =
+                findTable(session, Optional.ofNullable(matcher.group("keyspace")), matcher.group("table"));
+        Map<String, String> options =
+                parseOptions(Optional.ofNullable(matcher.group("options")).orElse(""));
+        try {
+            return new CopyStatement(
+                    table,
+                    matcher.group("columns") == null
+                            ? List.copyOf(table.getColumns().values())
+                            : findColumns(table, matcher.group("columns")),
+                    matcher.group("direction").equalsIgnoreCase("FROM"),
+                    Path.of(unquote(matcher.group("file"))),
+                    Optional.ofNullable(options.get("DELIMITER")).map(String::translateEscapes),
+                    parseFlag(options, "HEADER"),
+                    Integer.parseUnsignedInt(options.getOrDefault("SKIPROWS", "0")),
+                    Charset.forName(options.getOrDefault("ENCODING", "UTF-8")),
+                    parseFlag(options, "ESCAPEFORMULAS"));
+        } catch (IllegalArgumentException e) {
+            throw new CommandException("invalid COPY options " + options + ": " + e, e);
+        }
+    }
+
+    /** In this format an unquoted empty field is null, and a quoted one is the empty string. */
+    static CSVFormat createFormat(String delimiter) {
+        return CSVFormat.RFC4180
+                .builder()
+                .setDelimiter(delimiter)
+                .setQuoteMode(QuoteMode.ALL_NON_NULL)
+                .get();
+    }
+
+    static String joinNames(List<ColumnMetadata> columns) {
+        return columns.stream().map(column -> column.getName().asCql(true)).collect(Collectors.joining(", "));
+    }
+
+    String getQualifiedTableName() {
+        return table.getKeyspace().asCql(true) + "." + table.getName().asCql(true);
+    }
+
+    private static TableMetadata findTable(CqlSession session, Optional<String> keyspaceName, String tableName) {
+        CqlIdentifier keyspace = keyspaceName
+                .map(CopyStatement::parseName)
+                .or(session::getKeyspace)
+                .orElseThrow(() -> new CommandException("no keyspace is in use; write keyspace." + tableName));
+        return session.getMetadata()
+                .getKeyspace(keyspace)
+                .flatMap(metadata -> metadata.getTable(parseName(tableName)))
+                .orElseThrow(() -> new CommandException("table " + keyspace + "." + tableName + " does not exist"));
+    }
+
+    private static List<ColumnMetadata> findColumns(TableMetadata table, String names) {
+        return Pattern.compile(NAME)
+                .matcher(names)
+                .results()
+                .map(name -> table.getColumn(parseName(name.group()))
+                        .orElseThrow(() ->
+                                new CommandException("table " + table.getName() + " has no column " + name.group())))
+                .toList();
+    }
+
+    private static CqlIdentifier parseName(String name) {
+        return name.startsWith("\"")
+                ? CqlIdentifier.fromCql(name)
+                : CqlIdentifier.fromInternal(name.toLowerCase(Locale.ROOT));
+    }
+
+    private static Map<String, String> parseOptions(String text) {
+        var options = new HashMap<String, String>();
+        Matcher matcher = OPTION.matcher(text);
+        for (int offset = 0; offset < text.length(); offset = matcher.end()) {
+            if (!matcher.region(offset, text.length()).lookingAt()) {
+                throw new CommandException("expected option = value at '" + text.substring(offset) + "'");
+            }
+            String name = matcher.group("name").toUpperCase(Locale.ROOT);
+            if (!OPTION_NAMES.contains(name)) {
+                throw new CommandException("unknown COPY option " + name + "; the options are " + OPTION_NAMES);
+            }
+            options.put(name, unquote(matcher.group("value")));
+        }
+        return options;
+    }
+
+    private static boolean parseFlag(Map<String, String> options, String name) {
+        String value = options.getOrDefault(name, "true");
+        if (!value.equalsIgnoreCase("true") && !value.equalsIgnoreCase("false")) {
+            throw new CommandException(name + " must be true or false, not " + value);
+        }
+        return Boolean.parseBoolean(value);
+    }
+
+    private static String unquote(String value) {
+        return value.startsWith("'") ? value.substring(1, value.length() - 1).replace("''", "'") : value;
+    }
+}

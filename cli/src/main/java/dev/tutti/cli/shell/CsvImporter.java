@@ -1,0 +1,116 @@
+package dev.tutti.cli.shell;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.Errors;
+import dev.tutti.cli.support.ProgressBars;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import me.tongfei.progressbar.ProgressBar;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one COPY FROM, and stops at the first row that is invalid or is not acknowledged. */
+final class CsvImporter {
+    private static final int MAX_IN_FLIGHT_WRITES = 128;
+
+    private final CqlSession session;
+    private final ConsistencyLevel consistency;
+    private final CopyStatement copy;
+    private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
+    private long acknowledgedRowCount;
+
+    private record PendingWrite(long lineNumber, CompletableFuture<?> result) {}
+
+    CsvImporter(CqlSession session, ConsistencyLevel consistency, CopyStatement copy) {
+        this.session = session;
+        this.consistency = consistency;
+        this.copy = copy;
+    }
+
+    /** Returns the number of rows written. */
+    long importRows() throws IOException {
+        var progress = ProgressBars.createByteBuilder("Importing", Files.size(copy.file()));
+        try (InputStream input = ProgressBar.wrap(Files.newInputStream(copy.file()), progress)) {
+            writeRows(new CsvRowReader(copy, input));
+        } catch (IOException | UncheckedIOException e) {
+            boolean undecodable =
+                    e instanceof CharacterCodingException || e.getCause() instanceof CharacterCodingException;
+            throw createError(
+                    copy.file()
+                            + (undecodable
+                                    ? " is not " + copy.encoding() + " text. Name its encoding, such as"
+                                            + " WITH ENCODING = 'windows-1252' or 'UTF-16'"
+                                    : ", " + e.getMessage()),
+                    e);
+        } catch (CommandException e) {
+            throw createError(String.valueOf(e.getMessage()), e);
+        }
+        awaitWrites(0);
+        return acknowledgedRowCount;
+    }
+
+    private void writeRows(CsvRowReader reader) throws IOException {
+        PreparedStatement insert = session.prepare("INSERT INTO %s (%s) VALUES (%s)"
+                .formatted(
+                        copy.getQualifiedTableName(),
+                        CopyStatement.joinNames(reader.getColumns()),
+                        String.join(
+                                ", ", Collections.nCopies(reader.getColumns().size(), "?"))));
+        for (var row = reader.readRow(); row.isPresent(); row = reader.readRow()) {
+            awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
+            pendingWrites.add(new PendingWrite(
+                    reader.getLineNumber(),
+                    session.executeAsync(bindValues(insert, row.get(), reader.getLineNumber()))
+                            .toCompletableFuture()));
+        }
+    }
+
+    /** Null values stay unset, so that they write no tombstones. */
+    private BoundStatement bindValues(PreparedStatement insert, List<@Nullable Object> values, long lineNumber) {
+        var statement =
+                insert.boundStatementBuilder().setConsistencyLevel(consistency).setIdempotence(true);
+        for (int index = 0; index < values.size(); index++) {
+            Object value = values.get(index);
+            try {
+                if (value != null) {
+                    statement = statement.set(index, value, CodecRegistry.DEFAULT.codecFor(statement.getType(index)));
+                }
+            } catch (IllegalArgumentException e) {
+                throw new CommandException(copy.file() + ", line " + lineNumber + ": " + e.getMessage(), e);
+            }
+        }
+        return statement.build();
+    }
+
+    private void awaitWrites(int maxRemainingCount) {
+        while (pendingWrites.size() > maxRemainingCount) {
+            PendingWrite write = pendingWrites.remove();
+            try {
+                write.result().join();
+            } catch (CompletionException e) {
+                pendingWrites.clear();
+                throw new CommandException(
+                        copy.file() + ", line " + write.lineNumber() + ": " + Errors.describeError(e), e);
+            }
+            acknowledgedRowCount++;
+        }
+    }
+
+    private CommandException createError(String message, Exception cause) {
+        awaitWrites(0);
+        return new CommandException(message + ". The " + acknowledgedRowCount + " earlier rows were imported", cause);
+    }
+}

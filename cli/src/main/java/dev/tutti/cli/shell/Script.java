@@ -1,0 +1,50 @@
+package dev.tutti.cli.shell;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * CQL text split into statements at the semicolons outside literals, comments and batches.
+ *
+ * @param statements without comments or the final semicolon
+ * @param terminated false if the last statement lacks its semicolon
+ */
+record Script(List<Statement> statements, boolean terminated) {
+    /** Possessive quantifiers keep a long literal from exhausting the stack. */
+    private static final Pattern TOKEN = Pattern.compile(
+            "(?<comment>(?:--|//)[^\\n]*+|/\\*.*?\\*/)|'[^']*+'?|\"[^\"]*+\"?|\\$\\$.*?(?:\\$\\$|\\z)|/\\*.*+|\\w++|.",
+            Pattern.DOTALL);
+
+    record Statement(String text, int lineNumber) {}
+
+    static Script parse(String source) {
+        var statements = new ArrayList<Statement>();
+        var text = new StringBuilder();
+        int lineNumber = 1;
+        int firstLineNumber = 1;
+        boolean inBatch = false;
+        var matcher = TOKEN.matcher(source);
+        while (matcher.find()) {
+            String token = matcher.group("comment") == null ? matcher.group() : " ";
+            if (token.equals(";") && !inBatch) {
+                if (!text.isEmpty()) {
+                    statements.add(new Statement(text.toString().strip(), firstLineNumber));
+                }
+                text.setLength(0);
+            } else if (!text.isEmpty()) {
+                inBatch &= !token.equalsIgnoreCase("APPLY");
+                text.append(token);
+            } else if (!token.isBlank()) {
+                firstLineNumber = lineNumber;
+                inBatch = token.equalsIgnoreCase("BEGIN");
+                text.append(token);
+            }
+            lineNumber += (int) matcher.group().chars().filter(c -> c == '\n').count();
+        }
+        if (!text.isEmpty()) {
+            statements.add(new Statement(text.toString().strip(), firstLineNumber));
+        }
+        return new Script(List.copyOf(statements), text.isEmpty());
+    }
+}

@@ -1,0 +1,130 @@
+package dev.tutti.cli.shell;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.Errors;
+import dev.tutti.cli.support.Quantities;
+import dev.tutti.cli.support.TextTable;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Runs CQL statements and the shell's own (CONSISTENCY, COPY, HELP), and prints their results. */
+final class StatementRunner {
+    static final int PAGE_ROW_COUNT = 100;
+
+    private static final List<DefaultConsistencyLevel> CONSISTENCY_LEVELS = Arrays.stream(
+                    DefaultConsistencyLevel.values())
+            .filter(level -> level.name().matches("(LOCAL_)?(ONE|QUORUM)|TWO|THREE|ALL"))
+            .toList();
+    private static final String HELP =
+            """
+            End a CQL statement with a semicolon. Tab completes keywords and names. The shell adds:
+              CONSISTENCY [level]   show or set the consistency level
+              %s
+                                    import or export CSV; the options are %s
+              EXIT                  leave the shell""".formatted(CopyStatement.USAGE, String.join(", ", CopyStatement.OPTION_NAMES));
+
+    private final CqlSession session;
+    private final PrintWriter output;
+    private final PrintWriter errorOutput;
+    private final BooleanSupplier nextPageConfirmation;
+    private ConsistencyLevel consistency = ConsistencyLevel.QUORUM;
+
+    /** {@code nextPageConfirmation} is asked between the pages of a result whether to continue. */
+    StatementRunner(
+            CqlSession session, PrintWriter output, PrintWriter errorOutput, BooleanSupplier nextPageConfirmation) {
+        this.session = session;
+        this.output = output;
+        this.errorOutput = errorOutput;
+        this.nextPageConfirmation = nextPageConfirmation;
+    }
+
+    static boolean isExit(String statement) {
+        return statement.equalsIgnoreCase("EXIT") || statement.equalsIgnoreCase("QUIT");
+    }
+
+    /** @throws CommandException if the statement fails */
+    void runStatement(String statement) {
+        String[] words = statement.split("\\s+", 2);
+        try {
+            switch (words[0].toUpperCase(Locale.ROOT)) {
+                case "HELP", "?" -> output.println(HELP);
+                case "CONSISTENCY" -> {
+                    if (words.length > 1) {
+                        consistency = parseConsistency(words[1]);
+                    }
+                    output.println("Consistency level is " + consistency.name() + ".");
+                }
+                case "COPY" -> runCopy(CopyStatement.parse(statement, session));
+                default -> runQuery(statement);
+            }
+        } catch (DriverException | IOException e) {
+            throw new CommandException(Errors.describeError(e), e);
+        } finally {
+            output.flush();
+        }
+    }
+
+    private static ConsistencyLevel parseConsistency(String name) {
+        return CONSISTENCY_LEVELS.stream()
+                .filter(level -> level.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        "unknown consistency level " + name + "; the levels are " + CONSISTENCY_LEVELS));
+    }
+
+    private void runCopy(CopyStatement copy) throws IOException {
+        if (copy.isImport()) {
+            long rowCount = new CsvImporter(session, consistency, copy).importRows();
+            errorOutput.println("Imported " + Quantities.formatCount(rowCount, "row") + " from " + copy.file() + ".");
+        } else {
+            long rowCount = CsvExporter.exportRows(session, consistency, copy);
+            errorOutput.println("Exported " + Quantities.formatCount(rowCount, "row") + " to " + copy.file() + ".");
+        }
+    }
+
+    private void runQuery(String query) {
+        ResultSet result = session.execute(SimpleStatement.newInstance(query)
+                .setConsistencyLevel(consistency)
+                .setPageSize(PAGE_ROW_COUNT));
+        result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
+        if (result.getColumnDefinitions().contains("create_statement")) {
+            result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));
+        } else if (result.getColumnDefinitions().size() > 0) {
+            printRows(result);
+        }
+    }
+
+    /** Prints one table per page, so that a result of any size needs constant memory. */
+    private void printRows(ResultSet result) {
+        var headers = new ArrayList<String>();
+        result.getColumnDefinitions()
+                .forEach(column -> headers.add(column.getName().asInternal()));
+        var rows = result.iterator();
+        long rowCount = 0;
+        do {
+            var table = new TextTable(headers);
+            for (int index = 0; index < PAGE_ROW_COUNT && rows.hasNext(); index++, rowCount++) {
+                Row row = rows.next();
+                table.addRow(IntStream.range(0, row.size())
+                        .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column)))
+                        .toArray());
+            }
+            table.print(output);
+            output.println();
+        } while (rows.hasNext() && nextPageConfirmation.getAsBoolean());
+        output.println("(" + Quantities.formatCount(rowCount, "row") + ")");
+    }
+}

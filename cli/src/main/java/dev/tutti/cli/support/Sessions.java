@@ -1,0 +1,74 @@
+package dev.tutti.cli.support;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
+import dev.tutti.server.security.PemFiles;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Opens driver sessions for short-lived commands. */
+public final class Sessions {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+    /** The default of one second would delay every schema statement of a script. */
+    private static final Duration SCHEMA_REFRESH_WINDOW = Duration.ofMillis(10);
+
+    private Sessions() {}
+
+    /** @throws CommandException if no connection can be established */
+    public static CqlSession connect(InetSocketAddress contactPoint, Login login) {
+        if (contactPoint.isUnresolved()) {
+            throw new CommandException("--host=" + contactPoint.getHostString() + " is not a known host");
+        }
+        var builder = CqlSession.builder()
+                .addContactPoint(contactPoint)
+                .withConfigLoader(DriverConfigLoader.programmaticBuilder()
+                        .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
+                        .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
+                        .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, REQUEST_TIMEOUT)
+                        .withDuration(DefaultDriverOption.METADATA_SCHEMA_WINDOW, SCHEMA_REFRESH_WINDOW)
+                        .withBoolean(DefaultDriverOption.METADATA_TOKEN_MAP_ENABLED, false)
+                        .withBoolean(DefaultDriverOption.REQUEST_WARN_IF_SET_KEYSPACE, false)
+                        .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
+                        .withBoolean(DefaultDriverOption.CONNECTION_WARN_INIT_ERROR, false)
+                        .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
+                        .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                        .build());
+        Path caFile = login.caFile();
+        if (caFile != null) {
+            builder.withSslEngineFactory(
+                    new ProgrammaticSslEngineFactory(PemFiles.createClientContext(caFile), null, true));
+        }
+        String password = login.password();
+        if (password != null) {
+            builder.withAuthCredentials(login.userName(), password);
+        }
+        try {
+            return builder.build();
+        } catch (AllNodesFailedException e) {
+            String causes = e.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .map(Sessions::describeRootCause)
+                    .distinct()
+                    .collect(Collectors.joining("; "));
+            throw new CommandException(
+                    "cannot connect to " + contactPoint.getHostString() + ":" + contactPoint.getPort() + " (" + causes
+                            + "). Check that the node runs, and whether it needs --credentials",
+                    e);
+        }
+    }
+
+    /** The driver reports a refused connection as a suppressed exception of a closed channel. */
+    private static String describeRootCause(Throwable error) {
+        if (error.getSuppressed().length > 0) {
+            return Errors.describeError(error.getSuppressed()[0]);
+        }
+        Throwable cause = error.getCause();
+        return cause == null ? Errors.describeError(error) : describeRootCause(cause);
+    }
+}
