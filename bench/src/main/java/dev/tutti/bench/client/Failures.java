@@ -14,6 +14,9 @@ public final class Failures {
     /** The error class of a request that was in flight when its connection closed. */
     public static final String CLOSED_CONNECTION = "ClosedConnection";
 
+    /** The error class of a scheduled request that was dropped because too many were in flight. */
+    public static final String CLIENT_OVERFLOW = "ClientOverflow";
+
     private Failures() {}
 
     /** Returns the exception's simple name without the suffix {@code Exception}, such as {@code WriteTimeout}. */

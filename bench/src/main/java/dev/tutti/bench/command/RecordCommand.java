@@ -8,6 +8,7 @@ import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.BenchRun;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,6 +60,12 @@ public final class RecordCommand extends ReportingCommand {
             defaultValue = "60s",
             description = "Time after the load within which all nodes must be back and converged.")
     Duration finalReadDelay = Duration.ZERO;
+
+    /** Omits the verdict: recording checks nothing. */
+    @Override
+    void printReport(TextReporter reporter, Report report) {
+        reporter.printMeasurements(report);
+    }
 
     @Override
     Report createReport(Progress progress) throws IOException, InterruptedException {

@@ -40,13 +40,17 @@ abstract class ReportingCommand implements Callable<Integer> {
     /** @throws IllegalArgumentException if an option has an invalid value */
     abstract Report createReport(Progress progress) throws IOException, InterruptedException;
 
+    void printReport(TextReporter reporter, Report report) {
+        reporter.printReport(report);
+    }
+
     @Override
     public final Integer call() throws InterruptedException {
         CommandLine commandLine = Objects.requireNonNull(spec).commandLine();
         var reporter = new TextReporter(commandLine.getOut());
         try {
             Report report = createReport(reporter);
-            reporter.printReport(report);
+            printReport(reporter, report);
             if (jsonFile != null) {
                 ReportFiles.writeJson(report, jsonFile);
             }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Paces and times the requests of one session. {@link #run} owns a thread; the other methods are thread-safe. */
 final class Sender implements Runnable {
-    /** The error class of a scheduled request that was dropped because too many were in flight. */
-    static final String CLIENT_OVERFLOW = "ClientOverflow";
-
     private static final int MAX_IN_FLIGHT = SessionPool.MAX_REQUESTS_PER_CONNECTION / 2;
     /** A wake-up costs more CPU than a request, so requests that are due within this interval share one. */
     private static final long MIN_PARK_NANOS = 100_000;
@@ -92,7 +89,7 @@ final class Sender implements Runnable {
                 send(scheduledNanos);
             } else {
                 // Attributing drops to the kind last sent approximates the workload's mix.
-                recordFailure(lastWasWrite, 0, CLIENT_OVERFLOW);
+                recordFailure(lastWasWrite, 0, Failures.CLIENT_OVERFLOW);
             }
             scheduledNanos += (long) (random.nextExponential() * meanGapNanos);
         }

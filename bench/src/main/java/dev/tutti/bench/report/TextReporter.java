@@ -39,13 +39,7 @@ public final class TextReporter implements Progress {
 
     /** Prints the totals of the phases, the results, the wrong answers and the verdict. */
     public void printReport(Report report) {
-        if (!report.phases().isEmpty()
-                && report.phases().size() < report.windows().size()) {
-            printLine("%nTotals%n%s", HEADER);
-            report.phases().forEach(this::printWindow);
-        }
-        printLine("");
-        report.results().forEach((name, value) -> printLine(value % 1 == 0 ? "%s: %.0f" : "%s: %.2f", name, value));
+        printMeasurements(report);
         printLine(
                 "wrong_answers: %d %s",
                 report.violations().sumCounts(),
@@ -55,6 +49,17 @@ public final class TextReporter implements Progress {
         report.violations().examples().forEach(example -> printLine("  %s", example));
         report.unmetConditions().forEach(condition -> printLine("unmet: %s", condition));
         printLine("%s", report.hasPassed() ? "PASSED" : "FAILED");
+    }
+
+    /** Prints the totals of the phases and the results, without a verdict. */
+    public void printMeasurements(Report report) {
+        if (!report.phases().isEmpty()
+                && report.phases().size() < report.windows().size()) {
+            printLine("%nTotals%n%s", HEADER);
+            report.phases().forEach(this::printWindow);
+        }
+        printLine("");
+        report.results().forEach((name, value) -> printLine(value % 1 == 0 ? "%s: %.0f" : "%s: %.2f", name, value));
     }
 
     private void printWindow(Window window) {

@@ -1,5 +1,6 @@
 package dev.tutti.bench.scenario;
 
+import dev.tutti.bench.client.Failures;
 import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.load.Window;
@@ -8,7 +9,8 @@ import java.util.List;
 
 /**
  * Measures the capacity at saturation, then offers the live rate, {@code factor} times the capacity, and the live rate
- * again. Passes if goodput stays above 85% of the capacity and p99 is below the limit again within 5 seconds.
+ * again. Passes if goodput stays above 85% of the capacity, the server and not the client sheds the excess, and p99 is
+ * below the limit again within 5 seconds.
  */
 public record OverloadScenario(LiveLoad liveLoad, Pace.Saturation saturation, double factor, Duration duration)
         implements Scenario {
@@ -38,6 +40,9 @@ public record OverloadScenario(LiveLoad liveLoad, Pace.Saturation saturation, do
             run.addResult("goodput_share", goodputShare);
             run.addResult("error_p99_millis", overload.errorP99Millis());
             run.addResult("recovery_seconds", recoverySeconds);
+            run.require(
+                    !overload.errorCounts().containsKey(Failures.CLIENT_OVERFLOW),
+                    "requests queued instead of being refused, until the client had to drop them");
             run.require(goodputShare > MIN_GOODPUT_SHARE, "goodput fell to 85% of the capacity or less");
             run.require(
                     recoverySeconds <= MAX_RECOVERY_SECONDS,
