@@ -1,8 +1,7 @@
 package dev.tutti.server.security;
 
+import dev.tutti.server.security.PemFiles.Identity;
 import java.io.IOException;
-import java.io.Reader;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +15,8 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import javax.security.auth.x500.X500Principal;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -29,12 +28,8 @@ import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemWriter;
 
 /** A cluster's own CA, which issues ECDSA P-256 certificates to its nodes. */
 record CertificateAuthority(Identity identity) {
@@ -47,49 +42,24 @@ record CertificateAuthority(Identity identity) {
     private static final int SERIAL_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    /** A certificate and its private key. */
-    record Identity(X509Certificate certificate, PrivateKey key) {
-        String formatCertificate() throws IOException, GeneralSecurityException {
-            return formatPem("CERTIFICATE", certificate.getEncoded());
-        }
-
-        String formatKey() throws IOException {
-            return formatPem("PRIVATE KEY", key.getEncoded());
-        }
-
-        private static String formatPem(String type, byte[] content) throws IOException {
-            var text = new StringWriter();
-            try (var writer = new PemWriter(text)) {
-                writer.writeObject(new PemObject(type, content));
-            }
-            return text.toString();
-        }
-    }
-
     static CertificateAuthority generate() throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeys();
         var name = new X500Principal("CN=Tutti cluster CA " + Integer.toHexString(RANDOM.nextInt()));
         X509v3CertificateBuilder builder = createBuilder(name, name, keys, CA_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
-        return new CertificateAuthority(new Identity(sign(builder, keys.getPrivate()), keys.getPrivate()));
+        return new CertificateAuthority(new Identity(keys.getPrivate(), List.of(sign(builder, keys.getPrivate()))));
     }
 
     static CertificateAuthority load(Path certificateFile, Path keyFile) throws IOException, GeneralSecurityException {
-        try (Reader reader = Files.newBufferedReader(keyFile)) {
-            if (!(new PEMParser(reader).readObject() instanceof PrivateKeyInfo key)) {
-                throw new GeneralSecurityException(keyFile + " holds no PKCS #8 private key");
-            }
-            return new CertificateAuthority(new Identity(
-                    PemFiles.readCertificates(certificateFile).getFirst(),
-                    new JcaPEMKeyConverter().getPrivateKey(key)));
-        }
+        return new CertificateAuthority(
+                PemFiles.parseIdentity(Files.readString(certificateFile) + Files.readString(keyFile)));
     }
 
     /** Issues a certificate that identifies the IP address as both TLS server and TLS client. */
     Identity issueCertificate(String address) throws IOException, GeneralSecurityException {
         KeyPair keys = generateKeys();
-        X500Principal issuer = identity.certificate().getSubjectX500Principal();
+        X500Principal issuer = identity.chain().getFirst().getSubjectX500Principal();
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = createBuilder(
                         issuer, new X500Principal("CN=" + address), keys, NODE_VALIDITY)
@@ -101,12 +71,12 @@ record CertificateAuthority(Identity identity) {
                         false,
                         new JcaX509ExtensionUtils()
                                 .createAuthorityKeyIdentifier(
-                                        identity.certificate().getPublicKey()))
+                                        identity.chain().getFirst().getPublicKey()))
                 .addExtension(
                         Extension.subjectAlternativeName,
                         false,
                         new GeneralNames(new GeneralName(GeneralName.iPAddress, address)));
-        return new Identity(sign(builder, identity.key()), keys.getPrivate());
+        return new Identity(keys.getPrivate(), List.of(sign(builder, identity.key())));
     }
 
     private static KeyPair generateKeys() throws GeneralSecurityException {

@@ -51,7 +51,7 @@ public record ClusterCredentials(Path directory) {
                         .collect(Collectors.joining(", ")));
         for (String address : addresses) {
             NodeCredentials node = getNode(address);
-            CertificateAuthority.Identity identity = authority.issueCertificate(address);
+            PemFiles.Identity identity = authority.issueCertificate(address);
             writePrivateFile(node.getCaFile(), Files.readString(getCaFile()));
             writePrivateFile(node.getIdentityFile(), identity.formatCertificate() + identity.formatKey());
             for (Account account : Account.values()) {

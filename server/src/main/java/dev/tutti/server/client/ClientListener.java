@@ -1,0 +1,91 @@
+package dev.tutti.server.client;
+
+import dev.tutti.cql.CqlService;
+import dev.tutti.server.config.ClientSettings;
+import dev.tutti.server.runtime.ConnectionLimiter;
+import dev.tutti.server.runtime.NettyEventLoop;
+import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.security.Tls;
+import io.netty.channel.Channel;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** The CQL port. The control loop accepts, and hands each connection to the shard with the fewest. Thread-safe. */
+public final class ClientListener {
+    /** @param channels the open connections, those still moving to loop included */
+    private record Shard(int index, NettyEventLoop loop, Set<Channel> channels) {}
+
+    private final ClientSettings settings;
+    private final Tls tls;
+    private final CqlService cql;
+    private final List<Shard> shards;
+    private final ConnectionLimiter limiter;
+    private final Channel serverChannel;
+
+    /** Opens the port. Blocks. */
+    public ClientListener(
+            InetSocketAddress address, ClientSettings settings, Tls tls, NodeThreads threads, CqlService cql)
+            throws IOException {
+        this.settings = settings;
+        this.tls = tls;
+        this.cql = cql;
+        List<NettyEventLoop> loops = threads.getShardLoops();
+        shards = IntStream.range(0, loops.size())
+                .mapToObj(index -> new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet()))
+                .toList();
+        limiter = new ConnectionLimiter("CQL", settings.maxConnections(), settings.maxConnectionsPerAddress());
+        NettyEventLoop controlLoop = threads.getControlLoop();
+        serverChannel = Sockets.listen(controlLoop, address, channel -> {
+            if (limiter.tryAdmit(channel)) {
+                channel.config().setAutoRead(false);
+                // The channel can move only after its registration here has completed.
+                controlLoop.execute(() -> assignChannel(channel));
+            }
+        });
+    }
+
+    public InetSocketAddress getAddress() {
+        return (InetSocketAddress) serverChannel.localAddress();
+    }
+
+    public int getConnectionCount() {
+        return limiter.getConnectionCount();
+    }
+
+    public void stopAccepting() {
+        Sockets.close(serverChannel);
+    }
+
+    /** Starts to close every connection that has no request in flight. */
+    public void closeIdleConnections() {
+        for (Shard shard : shards) {
+            shard.loop()
+                    .execute(() -> shard.channels().forEach(channel -> {
+                        ClientSocket socket = channel.pipeline().get(ClientSocket.class);
+                        if (socket != null) {
+                            socket.closeIfIdle();
+                        }
+                    }));
+        }
+    }
+
+    private void assignChannel(Channel channel) {
+        Shard shard = shards.stream()
+                .min(Comparator.comparingInt(candidate -> candidate.channels().size()))
+                .orElseThrow();
+        shard.channels().add(channel);
+        var _ = channel.closeFuture().addListener(_ -> shard.channels().remove(channel));
+        Sockets.moveChannel(channel, shard.loop(), () -> {
+            tls.addClientListenerHandler(channel);
+            channel.pipeline()
+                    .addLast(new ClientSocket(
+                            shard.loop(), channel, settings, socket -> cql.openConnection(shard.index(), socket)));
+        });
+    }
+}

@@ -1,0 +1,161 @@
+package dev.tutti.server.client;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.cql.ClientChannel;
+import dev.tutti.cql.CqlConnection;
+import dev.tutti.server.config.ClientSettings;
+import dev.tutti.server.runtime.NettyEventLoop;
+import dev.tutti.server.runtime.SocketHandler;
+import dev.tutti.server.runtime.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's socket. While the client does not read its responses, its requests are not read either, so it cannot
+ * grow the node's memory; if that lasts, it is disconnected. Confined to its shard's loop.
+ */
+final class ClientSocket extends SocketHandler implements ClientChannel {
+    /** Responses to requests that were already admitted may exceed maxOutputBytes by this factor. */
+    private static final int MAX_OUTPUT_OVERSHOOT_FACTOR = 128;
+
+    /** Large output goes to the socket before the iteration ends, so that backpressure notices it. */
+    private static final int MAX_BUFFERED_BYTES = 256 << 10;
+
+    /** Input is consumed in pieces of this size, between which backpressure applies. */
+    private static final int INPUT_PIECE_BYTES = 16 << 10;
+
+    private static final ThreadLocal<byte[]> INPUT_PIECE = ThreadLocal.withInitial(() -> new byte[INPUT_PIECE_BYTES]);
+
+    private final ClientSettings settings;
+    private final String remoteAddress;
+    private final ByteWriter output = new ByteWriter();
+    private final Runnable flushTask = this::flush;
+    private final CqlConnection connection;
+    private final Cancellable loginTimeout;
+    private @Nullable Cancellable stallTimeout;
+    private boolean isFlushQueued;
+    private boolean isClosing;
+
+    ClientSocket(
+            NettyEventLoop loop,
+            Channel channel,
+            ClientSettings settings,
+            Function<ClientChannel, CqlConnection> open) {
+        super(loop, channel);
+        this.settings = settings;
+        remoteAddress = Sockets.getRemoteHost(channel);
+        channel.config()
+                .setWriteBufferWaterMark(
+                        new WriteBufferWaterMark(settings.maxOutputBytes() / 2 + 1, settings.maxOutputBytes() + 1));
+        connection = open.apply(this);
+        loginTimeout = loop.schedule(settings.loginTimeoutNanos(), () -> {
+            if (!connection.isReady()) {
+                Sockets.abort(channel);
+            }
+        });
+    }
+
+    /** Closes the socket if no request is in flight on it. */
+    void closeIfIdle() {
+        if (connection.getInFlightCount() == 0) {
+            closeAfterFlush();
+        }
+    }
+
+    @Override
+    protected void handleInput(ByteBuf input) {
+        byte[] piece = INPUT_PIECE.get();
+        while (input.isReadable() && !isClosing) {
+            int length = Math.min(input.readableBytes(), piece.length);
+            input.readBytes(piece, 0, length);
+            connection.receive(piece, 0, length);
+            if (output.length() > MAX_BUFFERED_BYTES) {
+                writeOutput();
+            }
+        }
+    }
+
+    @Override
+    public ByteWriter getOutput() {
+        return output;
+    }
+
+    @Override
+    public void requestFlush() {
+        if (!isFlushQueued) {
+            isFlushQueued = true;
+            loop.runFlush(flushTask);
+        }
+    }
+
+    private void flush() {
+        isFlushQueued = false;
+        writeOutput();
+        if (isClosing) {
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+    }
+
+    private void writeOutput() {
+        if (getUnsentBytes() > (long) MAX_OUTPUT_OVERSHOOT_FACTOR * settings.maxOutputBytes()) {
+            isClosing = true;
+            output.clear();
+            Sockets.abort(channel);
+        } else if (output.length() > 0) {
+            writeAndClear(output);
+        }
+    }
+
+    @Override
+    public void closeAfterFlush() {
+        if (!isClosing) {
+            isClosing = true;
+            requestFlush();
+            startStallTimeout();
+        }
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return remoteAddress;
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        boolean isWritable = channel.isWritable();
+        channel.config().setAutoRead(isWritable);
+        if (!isWritable) {
+            startStallTimeout();
+        } else if (!isClosing) {
+            cancelStallTimeout();
+        }
+    }
+
+    private void startStallTimeout() {
+        if (stallTimeout == null && channel.isOpen()) {
+            stallTimeout = loop.schedule(settings.stallTimeoutNanos(), () -> Sockets.abort(channel));
+        }
+    }
+
+    private void cancelStallTimeout() {
+        if (stallTimeout != null) {
+            stallTimeout.cancel();
+            stallTimeout = null;
+        }
+    }
+
+    @Override
+    protected void handleClose() {
+        isClosing = true;
+        loginTimeout.cancel();
+        cancelStallTimeout();
+        connection.close();
+    }
+}

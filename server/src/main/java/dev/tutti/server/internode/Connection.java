@@ -1,0 +1,121 @@
+package dev.tutti.server.internode;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.server.runtime.SocketHandler;
+import dev.tutti.server.runtime.Sockets;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+
+/**
+ * An internode socket after its handshake.
+ *
+ * <p>A side that has received data and has nothing to send answers with a heartbeat, so silence after sending means
+ * that the peer or the path has failed. Timeouts count ticks, so a pause of this process does not expire them.
+ *
+ * <p>To close in order, one side sends {@link Frames#END_OF_STREAM} and keeps reading; the other closes the socket.
+ */
+final class Connection extends SocketHandler {
+    private final LoopTransport transport;
+    private final RemoteLink link;
+    private final boolean isOutbound;
+    private final String localClusterId;
+    private final ByteWriter input = new ByteWriter();
+    private final Frames.BodyHandler bodyHandler = this::handleBody;
+
+    private boolean isEnding;
+    private boolean isEndReceived;
+    private boolean owesHeartbeat;
+    private boolean awaitsInput;
+    private int silentTickCount;
+    private int idleTickCount;
+
+    /** @param localClusterId what this node stated in the handshake */
+    Connection(LoopTransport transport, RemoteLink link, Channel channel, boolean isOutbound, String localClusterId) {
+        super(transport.getLoop(), channel);
+        this.transport = transport;
+        this.link = link;
+        this.isOutbound = isOutbound;
+        this.localClusterId = localClusterId;
+    }
+
+    boolean isOutbound() {
+        return isOutbound;
+    }
+
+    boolean canSend() {
+        return !isEnding;
+    }
+
+    long getBacklogBytes() {
+        return getUnsentBytes();
+    }
+
+    /** Sends complete frames and clears them. */
+    void sendMessages(ByteWriter frames) {
+        awaitsInput = true;
+        owesHeartbeat = false;
+        idleTickCount = 0;
+        writeAndClear(frames);
+    }
+
+    @Override
+    protected void handleInput(ByteBuf received) {
+        awaitsInput = false;
+        silentTickCount = 0;
+        copyInput(received, input);
+        try {
+            Frames.consumeFrames(input, bodyHandler);
+            // A large frame on a slow path may take longer than the sender's failure timeout.
+            owesHeartbeat |= input.length() > 0;
+        } catch (MalformedDataException e) {
+            transport.warn("Closing the connection to " + link.getTarget() + ": " + e.getMessage());
+            input.clear();
+            Sockets.abort(channel);
+        }
+    }
+
+    private void handleBody(byte[] array, int offset, int length) {
+        if (length == 0) {
+            return;
+        }
+        owesHeartbeat = true;
+        idleTickCount = 0;
+        if (!transport.dispatchMessages(link.getTarget(), array, offset, length)) {
+            isEndReceived = true;
+            stopSending();
+        }
+    }
+
+    void handleTick() {
+        idleTickCount++;
+        if ((awaitsInput || isEnding) && ++silentTickCount > transport.getFailureTickCount()) {
+            Sockets.abort(channel);
+        } else if (isEnding) {
+            if (isEndReceived && getUnsentBytes() == 0) {
+                Sockets.close(channel);
+            }
+        } else if (idleTickCount > transport.getIdleTickCount() || !localClusterId.equals(transport.getClusterId())) {
+            // After this node has joined a cluster, the next handshake checks that the peer is in the same one.
+            var frames = new FrameWriter();
+            frames.addEndOfStream();
+            writeAndClear(frames.seal());
+            stopSending();
+        } else if (owesHeartbeat) {
+            owesHeartbeat = false;
+            var frames = new FrameWriter();
+            frames.openFrame();
+            writeAndClear(frames.seal());
+        }
+    }
+
+    private void stopSending() {
+        isEnding = true;
+        link.stopSending(this);
+    }
+
+    @Override
+    protected void handleClose() {
+        link.removeConnection(this, isEnding && silentTickCount <= transport.getFailureTickCount());
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tutti.server.internode;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.Endpoint;
+import io.netty.util.NetUtil;
+import java.util.Optional;
+
+/**
+ * The first message in each direction: {@code magic:int version:short length:short body}. The connecting side sends
+ * nothing else before the reply. Only the body may change between versions.
+ *
+ * @param clusterId empty while the sender belongs to no cluster
+ * @param refusal in a reply, why the connection is refused; otherwise empty
+ */
+record Handshake(String clusterId, Endpoint source, Endpoint target, String refusal) {
+    static final int PROTOCOL_VERSION = 1;
+
+    private static final int MAGIC = 0x5475_7474;
+    private static final int HEADER_BYTES = 8;
+    private static final int MAX_BODY_BYTES = 1024;
+    private static final int MAX_CLUSTER_ID_LENGTH = 36;
+
+    ByteWriter encode() {
+        var body = new ByteWriter();
+        writeText(body, clusterId);
+        writeText(body, source.address()).writeInt(source.shard());
+        writeText(body, target.address()).writeInt(target.shard());
+        writeText(body, refusal);
+        return new ByteWriter()
+                .writeInt(MAGIC)
+                .writeShort(PROTOCOL_VERSION)
+                .writeShort(body.length())
+                .writeBytes(body.array(), 0, body.length());
+    }
+
+    /**
+     * Returns the handshake at the start of input and advances past it, or returns empty if it is incomplete.
+     *
+     * @throws MalformedDataException if input is not a handshake of this version
+     */
+    static Optional<Handshake> decode(ByteReader input) {
+        if (input.remaining() < HEADER_BYTES) {
+            return Optional.empty();
+        }
+        if (input.readInt() != MAGIC) {
+            throw new MalformedDataException(
+                    "the peer is not a Tutti node, or only one side has security.internode_tls on");
+        }
+        int version = input.readUnsignedShort();
+        if (version != PROTOCOL_VERSION) {
+            throw new MalformedDataException("the peer speaks internode protocol version " + version
+                    + ", and this node only version " + PROTOCOL_VERSION);
+        }
+        int length = input.readUnsignedShort();
+        if (length > MAX_BODY_BYTES) {
+            throw new MalformedDataException("handshake length=" + length + " exceeds " + MAX_BODY_BYTES);
+        }
+        if (input.remaining() < length) {
+            return Optional.empty();
+        }
+        var body = new ByteReader(input.array(), input.skip(length), length);
+        String clusterId = readText(body);
+        if (clusterId.length() > MAX_CLUSTER_ID_LENGTH) {
+            throw new MalformedDataException("handshake has a cluster id of length=" + clusterId.length());
+        }
+        return Optional.of(new Handshake(clusterId, readEndpoint(body), readEndpoint(body), readText(body)));
+    }
+
+    private static Endpoint readEndpoint(ByteReader body) {
+        var endpoint = new Endpoint(readText(body), body.readInt());
+        if (NetUtil.createByteArrayFromIpAddressString(endpoint.address()) == null
+                || endpoint.shard() < Endpoint.CONTROL_SHARD) {
+            throw new MalformedDataException("handshake names an invalid endpoint");
+        }
+        return endpoint;
+    }
+
+    private static ByteWriter writeText(ByteWriter output, String text) {
+        return output.writeSizedBytes(text.getBytes(UTF_8));
+    }
+
+    private static String readText(ByteReader input) {
+        return new String(input.readSizedBytes(), UTF_8);
+    }
+}

@@ -1,0 +1,212 @@
+package dev.tutti.server.internode;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Transport;
+import dev.tutti.server.config.InternodeSettings;
+import dev.tutti.server.runtime.ConnectionLimiter;
+import dev.tutti.server.runtime.NettyEventLoop;
+import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.runtime.ThrottledLog;
+import dev.tutti.server.security.Tls;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's internode port and the transports of its loops. The control loop accepts connections and reads their
+ * handshakes; each then moves to the loop that it names. Thread-safe.
+ */
+public final class InternodeNetwork {
+    private static final int MAX_PENDING_HANDSHAKES = 4096;
+    private static final int MAX_PENDING_HANDSHAKES_PER_ADDRESS = 1024;
+
+    private final ThrottledLog log = new ThrottledLog(LoggerFactory.getLogger(InternodeNetwork.class));
+    private final ConnectionLimiter pendingHandshakes =
+            new ConnectionLimiter("internode", MAX_PENDING_HANDSHAKES, MAX_PENDING_HANDSHAKES_PER_ADDRESS);
+    private final String address;
+    private final InternodeSettings settings;
+    private final Tls tls;
+    private final NettyEventLoop controlLoop;
+
+    /** The control loop's transport, then those of the shards. */
+    private final List<LoopTransport> transports = new ArrayList<>();
+
+    private volatile String clusterId = "";
+
+    public InternodeNetwork(String address, InternodeSettings settings, Tls tls, NodeThreads threads) {
+        this.address = address;
+        this.settings = settings;
+        this.tls = tls;
+        controlLoop = threads.getControlLoop();
+        transports.add(new LoopTransport(this, settings, controlLoop, Endpoint.ofControl(address)));
+        for (NettyEventLoop loop : threads.getShardLoops()) {
+            transports.add(new LoopTransport(this, settings, loop, new Endpoint(address, transports.size() - 1)));
+        }
+        transports.forEach(LoopTransport::start);
+    }
+
+    /** Opens the port, which closes with the node's threads. */
+    public void listen() throws IOException {
+        var _ = Sockets.listen(controlLoop, Sockets.createAddress(address, settings.port()), this::acceptChannel);
+    }
+
+    public Transport getTransport(int shard) {
+        return findTransport(shard).orElseThrow();
+    }
+
+    /** From now on, the shards refuse the nodes of other clusters. */
+    public void setClusterId(UUID id) {
+        clusterId = id.toString();
+    }
+
+    /** Control loops state no id. They check it per message, so that a mistakenly founded cluster can be stopped. */
+    String getClusterId(int shard) {
+        return shard == Endpoint.CONTROL_SHARD ? "" : clusterId;
+    }
+
+    Optional<LoopTransport> findTransport(int shard) {
+        int index = shard - Endpoint.CONTROL_SHARD;
+        return index >= 0 && index < transports.size() ? Optional.of(transports.get(index)) : Optional.empty();
+    }
+
+    void warn(String message) {
+        log.warn(message);
+    }
+
+    /** Opens a connection for link. Called on the transport's loop. */
+    void connect(LoopTransport transport, RemoteLink link) {
+        Endpoint target = link.getTarget();
+        InetSocketAddress socketAddress;
+        try {
+            socketAddress = Sockets.createAddress(target.address(), settings.port());
+        } catch (IllegalArgumentException _) {
+            link.handleConnectFailure();
+            return;
+        }
+        var reader = new HandshakeReader();
+        ChannelFuture attempt = Sockets.createConnector(transport.getLoop(), address, channel -> {
+                    tls.addInternodeConnectorHandler(channel, socketAddress);
+                    channel.pipeline().addLast(reader);
+                })
+                .connect(socketAddress);
+        Channel channel = attempt.channel();
+        var request = new Handshake(transport.getClusterId(), transport.getLocalEndpoint(), target, "");
+        var _ = attempt.addListener(_ -> {
+            if (attempt.isSuccess()) {
+                sendHandshake(channel, request);
+            } else {
+                reader.getResult().completeExceptionally(attempt.cause());
+            }
+        });
+        Consumer<Throwable> failureHandler = failure -> {
+            reportIncompatibility("to " + target, failure);
+            if (channel.isRegistered()) {
+                Sockets.abort(channel);
+            }
+            link.handleConnectFailure();
+        };
+        awaitHandshake(transport.getLoop(), reader, failureHandler, reply -> {
+            String refusal = reply.handshake().refusal();
+            if (refusal.isEmpty() && reply.handshake().source().equals(target)) {
+                transport.adoptChannel(channel, reply, true, request.clusterId());
+            } else {
+                failureHandler.accept(new MalformedDataException("the peer refused it: " + refusal));
+            }
+        });
+    }
+
+    private void acceptChannel(Channel channel) {
+        if (!pendingHandshakes.tryAdmit(channel)) {
+            return;
+        }
+        var reader = new HandshakeReader();
+        tls.addInternodeListenerHandler(channel);
+        channel.pipeline().addLast(reader);
+        Consumer<Throwable> failureHandler = failure -> {
+            reportIncompatibility("from " + Sockets.getRemoteHost(channel), failure);
+            if (failure instanceof MalformedDataException) {
+                Endpoint local = Endpoint.ofControl(address);
+                sendHandshake(channel, new Handshake("", local, local, String.valueOf(failure.getMessage())));
+            }
+            Sockets.close(channel);
+        };
+        awaitHandshake(controlLoop, reader, failureHandler, request -> {
+            String localClusterId = getClusterId(request.handshake().target().shard());
+            findRefusal(request.handshake(), localClusterId)
+                    .ifPresentOrElse(
+                            refusal -> failureHandler.accept(new MalformedDataException(refusal)),
+                            () -> admitChannel(channel, request, localClusterId));
+        });
+    }
+
+    private Optional<String> findRefusal(Handshake request, String localClusterId) {
+        Endpoint target = request.target();
+        if (!target.address().equals(address) || request.source().address().equals(address)) {
+            return Optional.of("a connection from " + request.source() + " to " + target + " reached " + address);
+        }
+        if (findTransport(target.shard()).isEmpty()) {
+            return Optional.of(address + " has no shard " + target.shard());
+        }
+        String peerClusterId = request.clusterId();
+        if (!localClusterId.isEmpty() && !peerClusterId.isEmpty() && !localClusterId.equals(peerClusterId)) {
+            return Optional.of(request.source().address() + " belongs to cluster " + peerClusterId + ", and " + address
+                    + " to cluster " + localClusterId);
+        }
+        return Optional.empty();
+    }
+
+    private void admitChannel(Channel channel, HandshakeReader.Result request, String localClusterId) {
+        pendingHandshakes.release(channel);
+        Handshake peer = request.handshake();
+        LoopTransport transport = findTransport(peer.target().shard()).orElseThrow();
+        Sockets.moveChannel(channel, transport.getLoop(), () -> {
+            sendHandshake(channel, new Handshake(localClusterId, peer.target(), peer.source(), ""));
+            transport.adoptChannel(channel, request, false, localClusterId);
+        });
+    }
+
+    /** Calls exactly one of the handlers, on loop. */
+    private void awaitHandshake(
+            NettyEventLoop loop,
+            HandshakeReader reader,
+            Consumer<Throwable> failureHandler,
+            Consumer<HandshakeReader.Result> successHandler) {
+        Cancellable timeout = loop.schedule(
+                settings.failureTimeoutNanos(), () -> reader.getResult().completeExceptionally(new TimeoutException()));
+        var _ = reader.getResult()
+                .whenComplete((result, failure) -> loop.runGuarded(() -> {
+                    timeout.cancel();
+                    if (failure == null) {
+                        successHandler.accept(result);
+                    } else {
+                        failureHandler.accept(failure);
+                    }
+                }));
+    }
+
+    /** A peer that is merely unreachable is the failure detector's business, and is not logged here. */
+    private void reportIncompatibility(String direction, Throwable failure) {
+        if (failure instanceof MalformedDataException || failure instanceof SSLException) {
+            warn("The internode connection " + direction + " failed: " + failure.getMessage());
+        }
+    }
+
+    private static void sendHandshake(Channel channel, Handshake handshake) {
+        ByteWriter message = handshake.encode();
+        var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(message.array(), 0, message.length()));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tutti.server.internode;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.runtime.Transport;
+import dev.tutti.server.config.InternodeSettings;
+import dev.tutti.server.runtime.NettyEventLoop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One loop's links and message handlers. Confined to that loop. */
+final class LoopTransport implements Transport {
+    private static final int TICKS_PER_FAILURE_TIMEOUT = 10;
+
+    private final InternodeNetwork network;
+    private final InternodeSettings settings;
+    private final NettyEventLoop loop;
+    private final Endpoint localEndpoint;
+    private final long tickNanos;
+    private final Map<Endpoint, Link> links = new HashMap<>();
+    private final @Nullable MessageHandler[] handlers = new MessageHandler[MessageType.values().length];
+    private final List<Consumer<Endpoint>> disconnectListeners = new ArrayList<>();
+    private final ByteReader body = new ByteReader();
+    private final ByteReader payload = new ByteReader();
+
+    LoopTransport(InternodeNetwork network, InternodeSettings settings, NettyEventLoop loop, Endpoint localEndpoint) {
+        this.network = network;
+        this.settings = settings;
+        this.loop = loop;
+        this.localEndpoint = localEndpoint;
+        tickNanos = Math.ceilDiv(settings.failureTimeoutNanos(), TICKS_PER_FAILURE_TIMEOUT);
+    }
+
+    /** May be called on any thread. */
+    void start() {
+        loop.execute(() ->
+                loop.scheduleRepeatedly(tickNanos, () -> links.values().removeIf(link -> !link.handleTick())));
+    }
+
+    @Override
+    public Endpoint getLocalEndpoint() {
+        return localEndpoint;
+    }
+
+    @Override
+    public boolean send(Endpoint target, MessageType type, ByteWriter message) {
+        if (message.length() > MAX_PAYLOAD_BYTES) {
+            warn("Dropped a " + type + " of " + message.length() + " bytes; the limit is " + MAX_PAYLOAD_BYTES);
+            return false;
+        }
+        Link link = links.get(target);
+        if (link == null) {
+            link = createLink(target);
+            if (link == null) {
+                return false;
+            }
+            links.put(target, link);
+        }
+        return link.send(type, message);
+    }
+
+    /** Returns null for a shard that this node does not have. */
+    private @Nullable Link createLink(Endpoint target) {
+        if (!target.address().equals(localEndpoint.address())) {
+            return new RemoteLink(this, target, settings.maxOutputBytes());
+        }
+        return network.findTransport(target.shard())
+                .map(transport -> new LocalLink(this, transport, settings.maxOutputBytes()))
+                .orElse(null);
+    }
+
+    @Override
+    public void setHandler(MessageType type, MessageHandler handler) {
+        handlers[type.ordinal()] = handler;
+    }
+
+    @Override
+    public void addDisconnectListener(Consumer<Endpoint> listener) {
+        disconnectListeners.add(listener);
+    }
+
+    /**
+     * Passes the messages of a frame's body to their handlers.
+     *
+     * @return false if the body ends the stream
+     * @throws MalformedDataException if the body is not a sequence of messages
+     */
+    boolean dispatchMessages(Endpoint sender, byte[] array, int offset, int length) {
+        body.reset(array, offset, length);
+        while (body.hasRemaining()) {
+            int typeCode = body.readUnsignedByte();
+            int payloadLength = body.readVarInt();
+            payload.reset(array, body.skip(payloadLength), payloadLength);
+            if (typeCode == Frames.END_OF_STREAM) {
+                return false;
+            }
+            MessageHandler handler = typeCode < handlers.length ? handlers[typeCode] : null;
+            try {
+                if (handler != null) {
+                    handler.handleMessage(sender, payload);
+                }
+            } catch (MalformedDataException e) {
+                warn("Dropped a " + MessageType.values()[typeCode] + " from " + sender + ": " + e.getMessage());
+            }
+        }
+        return true;
+    }
+
+    /** Takes over a channel of this loop whose handshake has succeeded. */
+    void adoptChannel(Channel channel, HandshakeReader.Result peer, boolean isOutbound, String localClusterId) {
+        var link = (RemoteLink) links.computeIfAbsent(
+                peer.handshake().source(), target -> new RemoteLink(this, target, settings.maxOutputBytes()));
+        var connection = new Connection(this, link, channel, isOutbound, localClusterId);
+        channel.pipeline().replace(HandshakeReader.class, "connection", connection);
+        link.addConnection(connection);
+        connection.handleInput(Unpooled.wrappedBuffer(peer.remainder()));
+    }
+
+    void connect(RemoteLink link) {
+        loop.execute(() -> network.connect(this, link));
+    }
+
+    void reportDisconnect(Endpoint target) {
+        loop.execute(() -> disconnectListeners.forEach(listener -> listener.accept(target)));
+    }
+
+    NettyEventLoop getLoop() {
+        return loop;
+    }
+
+    String getClusterId() {
+        return network.getClusterId(localEndpoint.shard());
+    }
+
+    int getFailureTickCount() {
+        return TICKS_PER_FAILURE_TIMEOUT;
+    }
+
+    long getIdleTickCount() {
+        return settings.idleTimeoutNanos() / tickNanos;
+    }
+
+    void warn(String message) {
+        network.warn(message);
+    }
+}

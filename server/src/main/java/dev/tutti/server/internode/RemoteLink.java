@@ -1,0 +1,161 @@
+package dev.tutti.server.internode;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delivers to an endpoint of another node, over a connection that either side opened. Both directions share it, so
+ * that replies carry the TCP acknowledgements. The link connects on the first message, and holds messages until then.
+ */
+final class RemoteLink implements Link {
+    private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(320);
+
+    /** A failed attempt that no other has followed for this long says nothing about the peer any more. */
+    private static final long FAILURE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final Comparator<Endpoint> ENDPOINT_ORDER = Comparator.comparing(Endpoint::address);
+
+    private final LoopTransport transport;
+    private final Endpoint target;
+    private final int maxOutputBytes;
+    private final Runnable flushTask = this::flush;
+
+    /** All of them deliver incoming messages. There are several after both sides connected at the same time. */
+    private final List<Connection> connections = new ArrayList<>();
+
+    private FrameWriter output = new FrameWriter();
+    private @Nullable Connection sendingConnection;
+    private boolean isFlushQueued;
+    private boolean isConnecting;
+
+    /** Zero unless the last attempt to connect failed. */
+    private long backoffNanos;
+
+    private long failureNanos;
+
+    RemoteLink(LoopTransport transport, Endpoint target, int maxOutputBytes) {
+        this.transport = transport;
+        this.target = target;
+        this.maxOutputBytes = maxOutputBytes;
+    }
+
+    Endpoint getTarget() {
+        return target;
+    }
+
+    @Override
+    public boolean send(MessageType type, ByteWriter payload) {
+        Connection connection = sendingConnection;
+        if (connection == null && !connectUnlessFailing()) {
+            return false;
+        }
+        if (output.getByteCount() + (connection == null ? 0 : connection.getBacklogBytes()) >= maxOutputBytes) {
+            return false;
+        }
+        output.addMessage(type, payload);
+        queueFlush();
+        return true;
+    }
+
+    /** Starts an attempt if one is due. Returns false if the previous attempt failed recently. */
+    private boolean connectUnlessFailing() {
+        if (!isConnecting) {
+            expireFailure();
+            if (backoffNanos == 0 || System.nanoTime() - failureNanos >= backoffNanos) {
+                isConnecting = true;
+                transport.connect(this);
+            }
+        }
+        return backoffNanos == 0;
+    }
+
+    private void expireFailure() {
+        if (System.nanoTime() - failureNanos > FAILURE_EXPIRY_NANOS) {
+            backoffNanos = 0;
+        }
+    }
+
+    private void queueFlush() {
+        if (!isFlushQueued) {
+            isFlushQueued = true;
+            transport.getLoop().runFlush(flushTask);
+        }
+    }
+
+    private void flush() {
+        isFlushQueued = false;
+        if (output.getByteCount() == 0) {
+            return;
+        }
+        if (sendingConnection != null) {
+            sendingConnection.sendMessages(output.seal());
+        } else {
+            var _ = connectUnlessFailing();
+        }
+    }
+
+    void addConnection(Connection connection) {
+        connections.add(connection);
+        if (connection.isOutbound()) {
+            isConnecting = false;
+        }
+        backoffNanos = 0;
+        if (sendingConnection == null || isPreferred(connection, sendingConnection)) {
+            sendingConnection = connection;
+            queueFlush();
+        }
+    }
+
+    /** Both sides choose alike: the newer of one side's connections, or else the one that the lower address opened. */
+    private boolean isPreferred(Connection added, Connection current) {
+        boolean isLocalLower = ENDPOINT_ORDER.compare(transport.getLocalEndpoint(), target) < 0;
+        return added.isOutbound() == current.isOutbound() || added.isOutbound() == isLocalLower;
+    }
+
+    void handleConnectFailure() {
+        isConnecting = false;
+        if (sendingConnection == null) {
+            backoffNanos = Math.clamp(2 * backoffNanos, MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
+            failureNanos = System.nanoTime();
+            output = new FrameWriter();
+            transport.reportDisconnect(target);
+        }
+    }
+
+    /** Stops sending on a connection that is closing, and falls back to another one if there is one. */
+    void stopSending(Connection connection) {
+        if (connection.equals(sendingConnection)) {
+            sendingConnection = connections.reversed().stream()
+                    .filter(Connection::canSend)
+                    .findFirst()
+                    .orElse(null);
+            queueFlush();
+        }
+    }
+
+    /** @param isOrderly whether both sides agreed to close, so that no message was lost */
+    void removeConnection(Connection connection, boolean isOrderly) {
+        boolean wasSending = connection.equals(sendingConnection);
+        connections.remove(connection);
+        stopSending(connection);
+        if (!isOrderly && (wasSending || sendingConnection == null)) {
+            transport.reportDisconnect(target);
+        }
+    }
+
+    @Override
+    public boolean handleTick() {
+        List.copyOf(connections).forEach(Connection::handleTick);
+        if (!isConnecting) {
+            expireFailure();
+        }
+        return !connections.isEmpty() || isConnecting || backoffNanos != 0 || output.getByteCount() > 0;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tutti.server.runtime;
+
+import dev.tutti.core.runtime.Clock;
+import java.time.Instant;
+
+/** The machine's clocks. */
+final class SystemClock implements Clock {
+    @Override
+    public long getWallMicros() {
+        Instant now = Instant.now();
+        return now.getEpochSecond() * 1_000_000 + now.getNano() / 1_000;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+}

@@ -1,0 +1,154 @@
+package dev.tutti.server.security;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.tutti.cql.Authenticator;
+import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.security.NodeCredentials.Account;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks passwords on one low-priority thread, so that logins cannot take CPU time from requests. A successful check
+ * is remembered, so a fleet of clients that reconnects costs one slow hash per role.
+ */
+public final class PasswordAuthenticator implements Authenticator {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PasswordAuthenticator.class);
+    private static final int MAX_QUEUED_HASHES = 32;
+    private static final int MAX_REMEMBERED_CHECKS = 1024;
+    private static final String MAC_ALGORITHM = "HmacSHA256";
+
+    /** Well-formed, as slow as a role's hash, and without a known password. */
+    private static final String ABSENT_ROLE_HASH =
+            "pbkdf2-sha256$" + PasswordHash.CHOSEN_PASSWORD_ITERATIONS + "$" + "A".repeat(22) + "$" + "A".repeat(43);
+
+    private final @Nullable NodeCredentials credentials;
+    private final ThreadPoolExecutor hashingThread = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_QUEUED_HASHES),
+            NodeThreads.createThreadFactory("tutti-password-", true));
+
+    /** Keyed by a MAC under a key of this process. A null value is a mismatch, which the cache does not keep. */
+    private final AsyncCache<String, Boolean> checks =
+            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_CHECKS).buildAsync();
+
+    private final SecretKeySpec macKey =
+            new SecretKeySpec(PasswordHash.generatePassword().getBytes(UTF_8), MAC_ALGORITHM);
+    private volatile Map<Account, String> hashByAccount;
+
+    /**
+     * @param credentialsDirectory null if no login is required
+     * @throws ConfigurationException if an account's hash cannot be loaded
+     */
+    public PasswordAuthenticator(@Nullable Path credentialsDirectory) {
+        credentials = credentialsDirectory == null ? null : new NodeCredentials(credentialsDirectory);
+        hashByAccount = readHashes();
+    }
+
+    /** Adopts changed passwords of the accounts. Invalid files are logged and ignored. Blocks. */
+    public void reloadAccounts() {
+        try {
+            hashByAccount = readHashes();
+        } catch (ConfigurationException e) {
+            LOGGER.warn("Keeping the previous passwords: {}", e.getMessage());
+        }
+    }
+
+    @Override
+    public boolean isLoginRequired() {
+        return credentials != null;
+    }
+
+    /** Returns the account that the credentials prove. Its hash is fast, so this runs on the calling thread. */
+    public Optional<Account> findAccount(String userName, String password) {
+        return hashByAccount.entrySet().stream()
+                .filter(entry -> entry.getKey().getUserName().equals(userName)
+                        && PasswordHash.matches(password, entry.getValue()))
+                .map(Map.Entry::getKey)
+                .findFirst();
+    }
+
+    @Override
+    public CompletableFuture<LoginResult> checkPassword(
+            String roleName, String password, @Nullable String passwordHash) {
+        boolean isAdministrator = roleName.equals(Account.ADMIN.getUserName());
+        String storedHash = isAdministrator ? hashByAccount.get(Account.ADMIN) : passwordHash;
+        String hash = storedHash == null ? ABSENT_ROLE_HASH : storedHash;
+        LoginResult success = isAdministrator ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : LoginResult.ACCEPTED;
+        return checks.get(
+                        computeMac(hash + "$" + password),
+                        (_, _) -> submitHashing(() -> PasswordHash.matches(password, hash) ? true : null))
+                .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
+    }
+
+    @Override
+    public CompletableFuture<String> hashPassword(String password) {
+        return submitHashing(() -> PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
+    }
+
+    private <T> CompletableFuture<T> submitHashing(Supplier<T> computation) {
+        try {
+            return CompletableFuture.supplyAsync(computation, hashingThread);
+        } catch (RejectedExecutionException _) {
+            // Caffeine logs every failure of a load but a timeout or a cancellation.
+            return CompletableFuture.failedFuture(
+                    new TimeoutException(MAX_QUEUED_HASHES + " password checks are already queued"));
+        }
+    }
+
+    private String computeMac(String text) {
+        try {
+            Mac mac = Mac.getInstance(MAC_ALGORITHM);
+            mac.init(macKey);
+            return Base64.getEncoder().encodeToString(mac.doFinal(text.getBytes(UTF_8)));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException("the JDK lacks " + MAC_ALGORITHM, e);
+        }
+    }
+
+    private Map<Account, String> readHashes() {
+        var hashes = new EnumMap<Account, String>(Account.class);
+        if (credentials != null) {
+            for (Account account : Account.values()) {
+                hashes.put(account, readHash(credentials.getPasswordHashFile(account)));
+            }
+        }
+        return hashes;
+    }
+
+    private static String readHash(Path file) {
+        try {
+            String hash = Files.readString(file).strip();
+            if (!PasswordHash.isWellFormed(hash)) {
+                throw new ConfigurationException(file + " does not hold a password hash; run `tutti init` again");
+            }
+            return hash;
+        } catch (IOException e) {
+            throw new ConfigurationException("cannot read " + file + ": " + e, e);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package dev.tutti.server.security;
+
+import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.config.SecuritySettings;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Adds TLS to channels where the settings ask for it, with the certificates last loaded. Thread-safe. */
+public final class Tls {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Tls.class);
+
+    /** The public-key operations of a handshake take milliseconds, which an event loop cannot spare. */
+    private static final Executor HANDSHAKE_EXECUTOR = ForkJoinPool.commonPool();
+
+    private record Contexts(
+            SslContext clientListener, SslContext internodeListener, SslContext internodeConnector, Instant expiry) {}
+
+    private final SecuritySettings settings;
+    private final @Nullable NodeCredentials credentials;
+    private volatile @Nullable Contexts contexts;
+
+    /** The content of the files at the last attempt to load them. */
+    private String lastContent = "";
+
+    /** @throws ConfigurationException if the certificates cannot be loaded */
+    public Tls(SecuritySettings settings) {
+        this.settings = settings;
+        Path directory = settings.credentialsDirectory();
+        credentials = directory == null ? null : new NodeCredentials(directory);
+        try {
+            var _ = loadIfChanged();
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            throw new ConfigurationException(
+                    "cannot load the certificates in security.credentials_directory=" + directory + ": " + e, e);
+        }
+    }
+
+    /** Uses changed certificate files for new connections. Invalid ones are logged and ignored. Blocks. */
+    public void reloadCertificates() {
+        try {
+            if (loadIfChanged()) {
+                LOGGER.info("Reloaded the TLS certificates");
+            }
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+            LOGGER.warn("Keeping the previous TLS certificates, because the new ones are unusable: {}", e.toString());
+        }
+    }
+
+    /** Returns when the node's certificate expires; empty without credentials. */
+    public Optional<Instant> getCertificateExpiry() {
+        return Optional.ofNullable(contexts).map(Contexts::expiry);
+    }
+
+    /** For the CQL and admin ports. */
+    public void addClientListenerHandler(Channel channel) {
+        Contexts current = contexts;
+        if (current != null && settings.clientTls()) {
+            channel.pipeline().addFirst(current.clientListener().newHandler(channel.alloc(), HANDSHAKE_EXECUTOR));
+        }
+    }
+
+    public void addInternodeListenerHandler(Channel channel) {
+        Contexts current = contexts;
+        if (current != null && settings.internodeTls()) {
+            channel.pipeline().addFirst(current.internodeListener().newHandler(channel.alloc(), HANDSHAKE_EXECUTOR));
+        }
+    }
+
+    /** The peer's certificate must name its address. */
+    public void addInternodeConnectorHandler(Channel channel, InetSocketAddress peer) {
+        Contexts current = contexts;
+        if (current != null && settings.internodeTls()) {
+            String host = peer.getAddress().getHostAddress();
+            channel.pipeline()
+                    .addFirst(current.internodeConnector()
+                            .newHandler(channel.alloc(), host, peer.getPort(), HANDSHAKE_EXECUTOR));
+        }
+    }
+
+    private synchronized boolean loadIfChanged() throws IOException, GeneralSecurityException {
+        if (credentials == null) {
+            return false;
+        }
+        String identity = Files.readString(credentials.getIdentityFile());
+        String content = identity + Files.readString(credentials.getCaFile());
+        if (contexts != null && content.equals(lastContent)) {
+            return false;
+        }
+        lastContent = content;
+        List<X509Certificate> authorities = PemFiles.parseCertificates(Files.readString(credentials.getCaFile()));
+        PemFiles.Identity own = PemFiles.parseIdentity(identity);
+        contexts = new Contexts(
+                SslContextBuilder.forServer(own.key(), own.chain()).build(),
+                SslContextBuilder.forServer(own.key(), own.chain())
+                        .trustManager(authorities)
+                        .clientAuth(ClientAuth.REQUIRE)
+                        .protocols("TLSv1.3")
+                        .build(),
+                SslContextBuilder.forClient()
+                        .keyManager(own.key(), own.chain())
+                        .trustManager(authorities)
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .protocols("TLSv1.3")
+                        .build(),
+                own.chain().getFirst().getNotAfter().toInstant());
+        return true;
+    }
+}
