@@ -96,7 +96,7 @@ public interface StorageEngine {
 
     /**
      * Sets what is called if writing the log or the manifest fails for another reason than a full disk. The engine
-     * then accepts no more writes, and the node must stop. By default the failure is thrown on the loop.
+     * then serves nothing more, and the node must stop. By default the failure is thrown on the loop.
      */
     void setFailureListener(Consumer<IOException> listener);
 

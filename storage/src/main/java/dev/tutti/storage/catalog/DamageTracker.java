@@ -1,0 +1,108 @@
+package dev.tutti.storage.catalog;
+
+import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.StorageException;
+import dev.tutti.storage.file.DamagedBlockException;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Holds the unacknowledged damage. A damaged block is skipped only through the manifest edit that also records the
+ * report, so no restart can forget the report and keep the gap. Confined to the loop.
+ */
+public final class DamageTracker {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DamageTracker.class);
+
+    private record BlockAddress(long fileId, long offset) {}
+
+    private final Catalog catalog;
+    private final int rangeCount;
+    private final Set<BlockAddress> reportedBlocks = new HashSet<>();
+    private Consumer<DamageReport> listener = _ -> {};
+    private @Nullable DamageReport report;
+    private BitSet ranges;
+    private long lastSequence;
+
+    public DamageTracker(Catalog catalog, int rangeCount, @Nullable DamageReport report) {
+        this.catalog = catalog;
+        this.rangeCount = rangeCount;
+        this.report = report;
+        ranges = report == null ? new BitSet() : report.getRanges();
+        lastSequence = report == null ? 0 : report.sequence();
+    }
+
+    /** Returns a report that covers previous, if any, and new damage. */
+    public static DamageReport extendReport(
+            @Nullable DamageReport previous, long sequence, BitSet ranges, boolean isStateLost, String description) {
+        LOGGER.error("Storage is damaged in {} ranges: {}", ranges.cardinality(), description);
+        BitSet allRanges = previous == null ? new BitSet() : previous.getRanges();
+        allRanges.or(ranges);
+        boolean isAnyStateLost = isStateLost || (previous != null && previous.isStateLost());
+        return new DamageReport(sequence, allRanges.toByteArray(), isAnyStateLost, description);
+    }
+
+    public static StorageException describeFailure(DamagedBlockException damage) {
+        return new StorageException(StorageException.Reason.DAMAGED, String.valueOf(damage.getMessage()));
+    }
+
+    public void setListener(Consumer<DamageReport> newListener) {
+        listener = newListener;
+    }
+
+    public @Nullable DamageReport getReport() {
+        return report;
+    }
+
+    /** Returns why the token may not be read, or null. */
+    public @Nullable StorageException checkToken(long token) {
+        return report != null && ranges.get(Tokens.getRange(token, rangeCount)) ? describeFailure(report) : null;
+    }
+
+    /** Returns why the ranges may not be read, or null. */
+    public @Nullable StorageException checkRanges(BitSet readRanges) {
+        return report != null && ranges.intersects(readRanges) ? describeFailure(report) : null;
+    }
+
+    private static StorageException describeFailure(DamageReport report) {
+        return new StorageException(StorageException.Reason.DAMAGED, report.description());
+    }
+
+    /** Ignores a block that was already reported, or whose file compaction has read intact and replaced. */
+    public void reportBlock(DamagedBlockException damage) {
+        long fileId = damage.getFileId();
+        long offset = damage.getBlockOffset();
+        if (!catalog.isLive(fileId) || !reportedBlocks.add(new BlockAddress(fileId, offset))) {
+            return;
+        }
+        DamageReport newReport =
+                extendReport(report, ++lastSequence, damage.getRanges(), false, String.valueOf(damage.getMessage()));
+        report = newReport;
+        ranges = newReport.getRanges();
+        var _ = catalog.edit(
+                List.of(), manifest -> manifest.addDamagedBlock(fileId, offset).withDamage(newReport), () -> {});
+        listener.accept(newReport);
+    }
+
+    public CompletableFuture<Void> acknowledge(DamageReport acknowledged) {
+        return catalog.edit(
+                List.of(),
+                manifest -> isSame(manifest.damage(), acknowledged) ? manifest.withDamage(null) : manifest,
+                () -> {
+                    if (isSame(report, acknowledged)) {
+                        report = null;
+                    }
+                });
+    }
+
+    private static boolean isSame(@Nullable DamageReport current, DamageReport acknowledged) {
+        return current != null && current.sequence() == acknowledged.sequence();
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tutti.storage.compaction;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.RetentionPolicy;
+import dev.tutti.storage.file.PurgeTime;
+import dev.tutti.storage.file.SortedFileWriter;
+import dev.tutti.storage.rows.RowFilter;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.OptionalLong;
+import java.util.function.Predicate;
+import org.agrona.collections.Int2IntHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a {@link RetentionPolicy} to a compaction's merged rows, from which shadowed atoms are already gone. Atoms
+ * above the watermark go to a file of their own, so that repair never reads the old bulk.
+ */
+final class RetentionSink implements RowSink {
+    private static final int UNKNOWN = -1;
+
+    private final RetentionPolicy policy;
+    private final int rangeCount;
+    private final BitSet stagedRanges;
+    private final ShadowedDataProbe probe;
+    private final SortedFileWriter mainWriter;
+    private final @Nullable SortedFileWriter unrepairedWriter;
+    private final RowFilter filter = new RowFilter();
+    private final Predicate<AtomCursor> belongsToMainFile = this::belongsToMainFile;
+    private final Predicate<AtomCursor> isUnrepaired = atom -> atom.stamp() > this.watermark;
+
+    /** For the current table: 1 if the column is dropped, 0 if not. */
+    private final Int2IntHashMap droppedColumns = new Int2IntHashMap(UNKNOWN);
+
+    private PartitionKey key = new PartitionKey(UNKNOWN, 0, new byte[0]);
+    private int range = UNKNOWN;
+    private long watermark;
+    private long purgeHorizon;
+    private OptionalLong minOutsideTimestamp = OptionalLong.empty();
+    private boolean hasUnrepairedAtom;
+
+    /**
+     * @param stagedRanges those of open ingests, whose atoms the probe cannot see
+     * @param unrepairedWriter null to write everything to mainWriter
+     */
+    RetentionSink(
+            RetentionPolicy policy,
+            int rangeCount,
+            BitSet stagedRanges,
+            ShadowedDataProbe probe,
+            SortedFileWriter mainWriter,
+            @Nullable SortedFileWriter unrepairedWriter) {
+        this.policy = policy;
+        this.rangeCount = rangeCount;
+        this.stagedRanges = stagedRanges;
+        this.probe = probe;
+        this.mainWriter = mainWriter;
+        this.unrepairedWriter = unrepairedWriter;
+    }
+
+    @Override
+    public void addRow(PartitionKey rowPartition, RowCursor row) throws IOException {
+        if (!rowPartition.equals(key)) {
+            beginPartition(rowPartition);
+        }
+        hasUnrepairedAtom = false;
+        writeAtoms(row, belongsToMainFile, mainWriter);
+        if (hasUnrepairedAtom && unrepairedWriter != null) {
+            writeAtoms(row, isUnrepaired, unrepairedWriter);
+        }
+    }
+
+    private void writeAtoms(RowCursor row, Predicate<AtomCursor> isAccepted, SortedFileWriter writer)
+            throws IOException {
+        RowCursor accepted = filter.filterRow(row, isAccepted);
+        if (accepted != null) {
+            writer.addRow(key, accepted);
+        }
+    }
+
+    private void beginPartition(PartitionKey newKey) {
+        int newRange = Tokens.getRange(newKey.token(), rangeCount);
+        if (newKey.tableId() != key.tableId() || newRange != range) {
+            range = newRange;
+            watermark = policy.getWatermark(newKey.tableId(), range);
+            purgeHorizon =
+                    stagedRanges.get(range) ? RetentionPolicy.NONE : policy.getPurgeHorizon(newKey.tableId(), range);
+            droppedColumns.clear();
+        }
+        key = newKey;
+        minOutsideTimestamp = OptionalLong.empty();
+    }
+
+    private boolean belongsToMainFile(AtomCursor atom) {
+        if (atom.stamp() > watermark) {
+            hasUnrepairedAtom = true;
+            return unrepairedWriter == null;
+        }
+        return !isColumnDropped(atom.columnId()) && !isPurgeable(atom);
+    }
+
+    private boolean isColumnDropped(int columnId) {
+        int isDropped = columnId < Atoms.FIRST_USER_COLUMN ? 0 : droppedColumns.get(columnId);
+        if (isDropped == UNKNOWN) {
+            isDropped = policy.isColumnDropped(key.tableId(), columnId) ? 1 : 0;
+            droppedColumns.put(columnId, isDropped);
+        }
+        return isDropped == 1;
+    }
+
+    private boolean isPurgeable(AtomCursor atom) {
+        long purgeTime = PurgeTime.compute(atom);
+        return purgeTime != PurgeTime.NEVER && purgeTime <= purgeHorizon && !mayShadowOutsideData(atom);
+    }
+
+    private boolean mayShadowOutsideData(AtomCursor atom) {
+        if (minOutsideTimestamp.isEmpty()) {
+            minOutsideTimestamp = OptionalLong.of(probe.findMinTimestamp(key));
+        }
+        return minOutsideTimestamp.getAsLong() <= atom.timestamp();
+    }
+}

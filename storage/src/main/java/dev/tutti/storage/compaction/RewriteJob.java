@@ -1,0 +1,74 @@
+package dev.tutti.storage.compaction;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.file.SortedFileWriter;
+import dev.tutti.storage.rows.PartitionIterator;
+import dev.tutti.storage.task.StorageTasks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Copies rows into new files, in slices, for a flush or a compaction. */
+public final class RewriteJob {
+    /** About 2 ms of work. */
+    private static final int SLICE_BYTES = 512 << 10;
+
+    private final PartitionIterator input;
+    private final RowSink sink;
+    private final List<SortedFileWriter> writers;
+    private final List<SortedFile> outputs = new ArrayList<>();
+    private @Nullable PartitionKey key;
+
+    /** @param writers those to which sink passes rows */
+    public RewriteJob(PartitionIterator input, RowSink sink, List<SortedFileWriter> writers) {
+        this.input = input;
+        this.sink = sink;
+        this.writers = writers;
+    }
+
+    /** Completes with the durable files, which are not in the manifest yet. Deletes them if it fails. */
+    public CompletableFuture<List<SortedFile>> run(StorageTasks tasks, JobKind kind) {
+        return Futures.repeatWhile(tasks.getLoop(), () -> tasks.runPaced(kind, this::runSlice))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        outputs.forEach(file -> tasks.runCleanup(file::close));
+                        writers.forEach(writer -> tasks.runCleanup(writer::abort));
+                    }
+                })
+                .thenApply(_ -> outputs);
+    }
+
+    /** Returns whether rows remain. */
+    private boolean runSlice() throws IOException {
+        int copiedBytes = 0;
+        while (copiedBytes < SLICE_BYTES) {
+            if (key != null && input.nextRow()) {
+                RowCursor row = input.getRow();
+                sink.addRow(key, row);
+                copiedBytes += row.rowLength();
+            } else {
+                key = input.nextPartition();
+                if (key == null) {
+                    finishWriters();
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private void finishWriters() throws IOException {
+        for (SortedFileWriter writer : writers) {
+            SortedFile file = writer.finish();
+            if (file != null) {
+                outputs.add(file);
+            }
+        }
+    }
+}

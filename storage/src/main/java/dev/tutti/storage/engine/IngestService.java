@@ -1,0 +1,160 @@
+package dev.tutti.storage.engine;
+
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.storage.Ingest;
+import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.file.FileStore;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.file.SortedFileWriter;
+import dev.tutti.storage.read.PartitionCache;
+import dev.tutti.storage.task.StorageTasks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Stages and commits {@link Ingest}s. Confined to the loop. */
+final class IngestService {
+    private final StorageTasks tasks;
+    private final Catalog catalog;
+    private final FileStore store;
+    private final PartitionCache cache;
+    private final int rangeCount;
+    private final Supplier<CompletableFuture<Void>> discardBarrier;
+    private final Runnable commitListener;
+    private final List<StagedFile> openIngests = new ArrayList<>();
+    private long ingestedBytes;
+
+    /** @param discardBarrier completes once earlier discards, which must not hide a later ingest, are in effect */
+    IngestService(
+            StorageTasks tasks,
+            Catalog catalog,
+            FileStore store,
+            PartitionCache cache,
+            int rangeCount,
+            Supplier<CompletableFuture<Void>> discardBarrier,
+            Runnable commitListener) {
+        this.tasks = tasks;
+        this.catalog = catalog;
+        this.store = store;
+        this.cache = cache;
+        this.rangeCount = rangeCount;
+        this.discardBarrier = discardBarrier;
+        this.commitListener = commitListener;
+    }
+
+    Ingest begin(BitSet ranges) {
+        var ingest = new StagedFile(ranges.get(0, rangeCount));
+        openIngests.add(ingest);
+        return ingest;
+    }
+
+    /** Returns the ranges of the ingests that are neither visible nor aborted. */
+    BitSet getStagedRanges() {
+        var ranges = new BitSet();
+        openIngests.forEach(ingest -> ranges.or(ingest.ranges));
+        return ranges;
+    }
+
+    long getIngestedBytes() {
+        return ingestedBytes;
+    }
+
+    private final class StagedFile implements Ingest {
+        private final BitSet ranges;
+        private final SortedFileWriter writer = store.createWriter();
+        private final RowCursor row = new RowCursor();
+        private final RowCursor previousRow = new RowCursor();
+        private @Nullable PartitionKey lastKey;
+        private byte @Nullable [] lastRowKey;
+        private boolean isEnded;
+
+        /** Set while an append runs, so it stays set after one that failed. */
+        private boolean isIncomplete;
+
+        StagedFile(BitSet ranges) {
+            this.ranges = ranges;
+        }
+
+        @Override
+        public void append(PartitionKey key, byte[] rows, int offset, int length) throws IOException {
+            if (isEnded || isIncomplete) {
+                throw new IOException("the ingest has ended or failed");
+            }
+            isIncomplete = true;
+            int order = lastKey == null ? 1 : key.compareTo(lastKey);
+            if (order < 0 || !ranges.get(Tokens.getRange(key.token(), rangeCount))) {
+                throw new MalformedDataException(key + " is out of order or outside the ingest's ranges");
+            }
+            lastKey = key;
+            lastRowKey = order == 0 ? lastRowKey : null;
+            boolean hasPreviousRow = false;
+            for (row.reset(rows, offset, length); row.next(); hasPreviousRow = true) {
+                boolean isAscending = hasPreviousRow
+                        ? row.compareKey(previousRow) > 0
+                        : lastRowKey == null || row.compareKey(lastRowKey) > 0;
+                if (!isAscending || !isWellFormed()) {
+                    throw new MalformedDataException("a row of " + key + " is malformed or out of order");
+                }
+                writer.addRow(key, row);
+                previousRow.reset(rows, row.rowOffset(), row.rowLength()).next();
+            }
+            lastRowKey = hasPreviousRow ? previousRow.copyKey() : lastRowKey;
+            isIncomplete = false;
+        }
+
+        private boolean isWellFormed() {
+            return row.keyLength() > 0 && Byte.toUnsignedInt(row.keyKind()) <= RowKeys.REGULAR && row.bodyLength() > 0;
+        }
+
+        @Override
+        public CompletableFuture<Void> commit() {
+            if (isEnded || isIncomplete) {
+                abort();
+                return CompletableFuture.failedFuture(new IOException("the ingest has ended or failed"));
+            }
+            isEnded = true;
+            return discardBarrier
+                    .get()
+                    .thenCompose(_ -> tasks.runPaced(
+                            JobKind.FLUSH,
+                            () -> Stream.ofNullable(writer.finish()).toList()))
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            tasks.runCleanup(writer::abort);
+                        }
+                    })
+                    .thenCompose(this::install)
+                    .whenComplete((_, _) -> openIngests.remove(this));
+        }
+
+        private CompletableFuture<Void> install(List<SortedFile> files) {
+            if (files.isEmpty()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            return catalog.edit(files, manifest -> manifest.addFiles(files, manifest.discardSequence()), () -> {
+                ingestedBytes += files.getFirst().getSizeBytes();
+                cache.invalidate(files.getFirst().getRanges());
+                commitListener.run();
+            });
+        }
+
+        @Override
+        public void abort() {
+            if (!isEnded) {
+                isEnded = true;
+                openIngests.remove(this);
+                tasks.runCleanup(writer::abort);
+            }
+        }
+    }
+}

@@ -1,0 +1,335 @@
+package dev.tutti.storage.engine;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.runtime.BackgroundScheduler;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.Ingest;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.RetentionPolicy;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageSettings;
+import dev.tutti.storage.StorageStatistics;
+import dev.tutti.storage.WriteAdmission;
+import dev.tutti.storage.WriteCallback;
+import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.ManifestFile;
+import dev.tutti.storage.compaction.CompactionPlanner;
+import dev.tutti.storage.compaction.Compactor;
+import dev.tutti.storage.file.FileStore;
+import dev.tutti.storage.file.FileSummary.TableSummary;
+import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.log.LogRecord;
+import dev.tutti.storage.log.WriteAheadLog;
+import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.read.ReadService;
+import dev.tutti.storage.read.ScanService;
+import dev.tutti.storage.task.StorageTasks;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The log-structured {@link StorageEngine}: wires its parts, admits writes and owns the life cycle. */
+public final class LsmEngine implements StorageEngine {
+    /** Writes are refused at this many files, since every read would probe them all. */
+    private static final int MAX_FILE_COUNT = 128;
+
+    private final StorageSettings settings;
+    private final ManifestFile manifestFile;
+    private final FileStore store;
+    private final StorageTasks tasks;
+    private final Catalog catalog;
+    private final DamageTracker damage;
+    private final ReadService reads;
+    private final ScanService scans;
+    private final WriteService writes;
+    private final WriteAheadLog log;
+    private final IngestService ingests;
+    private final Compactor compactor;
+    private final CompactionPlanner planner;
+    private final long recoveredPosition;
+    private Consumer<IOException> failureListener = failure -> {
+        throw new UncheckedIOException("the storage engine has failed", failure);
+    };
+    private @Nullable CompletableFuture<Void> closing;
+    private boolean isAcceptingWrites = true;
+    private long usableBytes = Long.MAX_VALUE;
+    private long writeCount;
+    private long refusedWriteCount;
+    private long writtenBytes;
+
+    private LsmEngine(
+            EventLoop loop,
+            BackgroundScheduler scheduler,
+            ManifestFile manifestFile,
+            StorageSettings settings,
+            Recovery.Result recovered) {
+        this.settings = settings;
+        this.manifestFile = manifestFile;
+        int rangeCount = settings.rangeCount();
+        store = recovered.store();
+        recoveredPosition = recovered.log().endPosition();
+        tasks = new StorageTasks(loop, scheduler, settings.maintenanceIntervalNanos(), this::stopAfterFailure);
+        catalog =
+                new Catalog(tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
+        damage = new DamageTracker(catalog, rangeCount, recovered.manifest().damage());
+        reads = new ReadService(tasks, catalog, damage, settings);
+        scans = new ScanService(tasks, catalog, damage, rangeCount);
+        writes = new WriteService(
+                tasks, manifestFile.fileSystem(), catalog, reads.getCache(), settings, recovered, this::onFilesAdded);
+        log = writes.getLog();
+        ingests = new IngestService(
+                tasks, catalog, store, reads.getCache(), rangeCount, writes::awaitDiscards, this::onFilesAdded);
+        compactor = new Compactor(tasks, catalog, damage, store, settings, ingests::getStagedRanges);
+        planner = new CompactionPlanner(tasks, catalog, compactor, settings, log::awaitDurable);
+        runMaintenance();
+    }
+
+    /**
+     * Recovers the engine in directory, which only it may use, or creates an empty one. Call this on the loop. Damage
+     * does not fail it: see {@link #getDamage}.
+     */
+    public static CompletableFuture<StorageEngine> open(
+            Path directory,
+            EventLoop loop,
+            FileSystem fileSystem,
+            BackgroundScheduler scheduler,
+            StorageSettings settings) {
+        var manifestFile = new ManifestFile(fileSystem, directory);
+        var recovery = new Recovery(manifestFile, settings, loop.getRandom().nextInt());
+        return loop.submitBlocking(WorkClass.LOG, recovery::run)
+                .thenApply(recovered -> new LsmEngine(loop, scheduler, manifestFile, settings, recovered));
+    }
+
+    private void runMaintenance() {
+        tasks.requireSuccess(tasks.runNow(
+                        WorkClass.BACKGROUND, () -> manifestFile.fileSystem().getUsableBytes(manifestFile.directory()))
+                .thenAccept(newUsableBytes -> {
+                    usableBytes = newUsableBytes;
+                    writes.onTick();
+                    planner.onTick(usableBytes);
+                    tasks.getLoop().schedule(settings.maintenanceIntervalNanos(), this::runMaintenance);
+                }));
+    }
+
+    private void onFilesAdded() {
+        planner.startDueCompactions();
+    }
+
+    @Override
+    public WriteAdmission write(Mutation mutation, WriteCallback callback) {
+        WriteAdmission admission = decideAdmission();
+        if (admission == WriteAdmission.ACCEPTED) {
+            writeCount++;
+            writtenBytes += log.append(new LogRecord.Write(mutation), callback);
+        } else {
+            refusedWriteCount++;
+        }
+        return admission;
+    }
+
+    private WriteAdmission decideAdmission() {
+        if (!isAcceptingWrites) {
+            return WriteAdmission.STOPPED;
+        }
+        if (isDiskFull()) {
+            return WriteAdmission.DISK_FULL;
+        }
+        return writes.isBacklogFull() || catalog.getView().files().size() >= MAX_FILE_COUNT
+                ? WriteAdmission.OVERLOADED
+                : WriteAdmission.ACCEPTED;
+    }
+
+    private boolean isDiskFull() {
+        return usableBytes < settings.reservedDiskBytes() || tasks.isWaitingForSpace();
+    }
+
+    @Override
+    public CompletableFuture<Void> awaitDurable() {
+        return log.awaitDurable();
+    }
+
+    @Override
+    public long getDurablePosition() {
+        return log.getDurablePosition();
+    }
+
+    @Override
+    public long getRecoveredPosition() {
+        return recoveredPosition;
+    }
+
+    @Override
+    public CompletableFuture<Void> putState(String key, byte @Nullable [] value) {
+        if (!isAcceptingWrites) {
+            return CompletableFuture.failedFuture(StorageTasks.createClosedException());
+        }
+        var result = new CompletableFuture<Void>();
+        log.append(new LogRecord.PutState(key, value), WriteCallback.completing(result));
+        return result;
+    }
+
+    @Override
+    public byte @Nullable [] getState(String key) {
+        return writes.getState().get(key);
+    }
+
+    @Override
+    public SortedMap<String, byte[]> listState(String prefix) {
+        return new TreeMap<>(writes.getState().subMap(prefix, prefix + Character.MAX_VALUE));
+    }
+
+    @Override
+    public void read(ReadCommand command, ReadCallback callback) {
+        reads.read(command, callback);
+    }
+
+    @Override
+    public CompletableFuture<List<PartitionKey>> listPartitions(
+            int tableId, long firstToken, long lastToken, @Nullable PartitionKey afterKey, int limit) {
+        return scans.listPartitions(tableId, firstToken, lastToken, afterKey, limit);
+    }
+
+    @Override
+    public PartitionScanner openScanner(ScanRequest request) {
+        return scans.openScanner(request);
+    }
+
+    @Override
+    public Ingest beginIngest(BitSet ranges) {
+        return ingests.begin(ranges);
+    }
+
+    @Override
+    public CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxStamp) {
+        return writes.discard(
+                tableIds == null ? null : List.copyOf(tableIds), ranges.get(0, settings.rangeCount()), maxStamp);
+    }
+
+    @Override
+    public CompletableFuture<Void> flush() {
+        return writes.flush();
+    }
+
+    @Override
+    public CompletableFuture<Void> compact() {
+        return flush().thenCompose(_ -> planner.compactAll());
+    }
+
+    @Override
+    public void setRetentionPolicySource(Supplier<RetentionPolicy> source) {
+        planner.setPolicySource(source);
+    }
+
+    @Override
+    public @Nullable DamageReport getDamage() {
+        return damage.getReport();
+    }
+
+    @Override
+    public void setDamageListener(Consumer<DamageReport> listener) {
+        damage.setListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<Void> acknowledgeDamage(DamageReport report) {
+        // The flush moves replay past a damaged part of the log, which the next start would otherwise report again.
+        return flush().thenCompose(_ -> damage.acknowledge(report));
+    }
+
+    @Override
+    public void setFailureListener(Consumer<IOException> listener) {
+        failureListener = listener;
+    }
+
+    @Override
+    public StorageStatistics getStatistics() {
+        List<SortedFile> files =
+                catalog.getView().files().stream().map(LiveFile::file).toList();
+        return new StorageStatistics(
+                files.size(),
+                SortedFile.sumSizes(files),
+                log.getSizeBytes(),
+                catalog.getView().memtables().stream()
+                        .mapToLong(Memtable::getSizeBytes)
+                        .sum(),
+                reads.getCache().getSizeBytes(),
+                store.getCachedIndexBytes()
+                        + files.stream()
+                                .mapToLong(SortedFile::getRootIndexBytes)
+                                .sum(),
+                planner.getDebtBytes(),
+                files.stream()
+                        .flatMap(file -> file.getSummary().tables().stream())
+                        .mapToLong(TableSummary::mortalRowCount)
+                        .sum(),
+                isDiskFull(),
+                writeCount,
+                refusedWriteCount,
+                log.getSyncCount(),
+                writtenBytes,
+                writes.getFlushedBytes(),
+                compactor.getWrittenBytes(),
+                ingests.getIngestedBytes(),
+                reads.getReadCount(),
+                reads.getCacheHitCount(),
+                reads.getDiskReadCount(),
+                reads.getBlockCount(),
+                scans.getBlockCount());
+    }
+
+    private void stopAfterFailure(IOException failure) {
+        stop(failure);
+        failureListener.accept(failure);
+    }
+
+    private void stop(IOException cause) {
+        isAcceptingWrites = false;
+        tasks.stop();
+        log.abort(cause);
+    }
+
+    @Override
+    public CompletableFuture<Void> close() {
+        if (closing == null) {
+            isAcceptingWrites = false;
+            closing = drainLog()
+                    .thenCompose(_ -> {
+                        stop(StorageTasks.createClosedException());
+                        return tasks.awaitIdle();
+                    })
+                    .thenCompose(_ -> {
+                        log.close();
+                        catalog.close();
+                        return tasks.awaitIdle();
+                    });
+        }
+        return closing;
+    }
+
+    /** Completes when the log is written and terminated, has failed, or waits for disk space. */
+    private CompletableFuture<Void> drainLog() {
+        CompletableFuture<Void> drained = log.awaitDurable().thenCompose(_ -> {
+            log.terminateIdleLog();
+            return log.awaitDurable();
+        });
+        return tasks.pollUntil(() -> drained.isDone() || tasks.isWaitingForSpace());
+    }
+}

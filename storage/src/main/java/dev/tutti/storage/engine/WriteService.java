@@ -1,0 +1,179 @@
+package dev.tutti.storage.engine;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.StorageSettings;
+import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.Manifest;
+import dev.tutti.storage.compaction.RewriteJob;
+import dev.tutti.storage.file.FileStore;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.file.SortedFileWriter;
+import dev.tutti.storage.log.LogRecord;
+import dev.tutti.storage.log.WriteAheadLog;
+import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.read.PartitionCache;
+import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.MergedPartitions;
+import dev.tutti.storage.task.StorageTasks;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes durable records visible and flushes memtables, oldest first. A memtable is replaced only between log frames, so
+ * replay from its checkpoint restores exactly the writes that no file holds. Confined to the loop.
+ */
+final class WriteService implements WriteAheadLog.Applier {
+    private static final int MAX_FLUSHING_MEMTABLE_COUNT = 2;
+
+    /** A memtable this old is flushed, since tombstones are purged only from files. */
+    private static final int MAX_MEMTABLE_AGE_TICKS = 60;
+
+    private final StorageTasks tasks;
+    private final Catalog catalog;
+    private final FileStore store;
+    private final PartitionCache cache;
+    private final StorageSettings settings;
+    private final Runnable flushListener;
+    private final WriteAheadLog log;
+    private final SortedMap<String, byte[]> state;
+    private Memtable memtable;
+    private long memtableStartPosition;
+    private int memtableAgeTicks;
+    private int flushingCount;
+    private CompletableFuture<Void> lastFlush = CompletableFuture.completedFuture(null);
+    private CompletableFuture<Void> lastDiscard = CompletableFuture.completedFuture(null);
+    private long flushedBytes;
+
+    WriteService(
+            StorageTasks tasks,
+            FileSystem fileSystem,
+            Catalog catalog,
+            PartitionCache cache,
+            StorageSettings settings,
+            Recovery.Result recovered,
+            Runnable flushListener) {
+        this.tasks = tasks;
+        this.catalog = catalog;
+        this.cache = cache;
+        this.settings = settings;
+        this.flushListener = flushListener;
+        store = recovered.store();
+        state = recovered.state();
+        memtable = recovered.memtable();
+        memtableStartPosition = recovered.manifest().checkpoint().logPosition();
+        log = new WriteAheadLog(tasks, fileSystem, settings, recovered.log(), this);
+        log.releaseBelow(memtableStartPosition);
+    }
+
+    WriteAheadLog getLog() {
+        return log;
+    }
+
+    SortedMap<String, byte[]> getState() {
+        return state;
+    }
+
+    @Override
+    public void apply(LogRecord record) {
+        switch (record) {
+            case LogRecord.Write(Mutation mutation) -> {
+                memtable.apply(mutation);
+                cache.apply(mutation);
+            }
+            case LogRecord.PutState change -> change.applyTo(state);
+        }
+    }
+
+    @Override
+    public void onFrameApplied() {
+        if (isMemtableFull() && flushingCount < MAX_FLUSHING_MEMTABLE_COUNT) {
+            var _ = rotateMemtable(UnaryOperator.identity(), new BitSet());
+        }
+    }
+
+    private boolean isMemtableFull() {
+        return memtable.getSizeBytes() >= settings.memtableBytes()
+                || log.getDurablePosition() - memtableStartPosition >= settings.maxLogBytes();
+    }
+
+    boolean isBacklogFull() {
+        return log.getBacklogBytes() >= settings.maxBacklogBytes()
+                || (flushingCount >= MAX_FLUSHING_MEMTABLE_COUNT && isMemtableFull());
+    }
+
+    /** Call this once per maintenance interval. */
+    void onTick() {
+        log.terminateIdleLog();
+        boolean isOld = !memtable.isEmpty() && ++memtableAgeTicks >= MAX_MEMTABLE_AGE_TICKS;
+        if (flushingCount == 0 && isOld) {
+            memtableAgeTicks = 0;
+            tasks.requireSuccess(flush());
+        }
+    }
+
+    CompletableFuture<Void> flush() {
+        return log.awaitFrameBoundary().thenCompose(_ -> rotateMemtable(UnaryOperator.identity(), new BitSet()));
+    }
+
+    /** The discard commits together with the flush of the last earlier write, so replay cannot undo it. */
+    CompletableFuture<Void> discard(@Nullable List<Integer> tableIds, BitSet ranges, long maxStamp) {
+        lastDiscard = log.awaitFrameBoundary()
+                .thenCompose(_ -> rotateMemtable(
+                        manifest -> manifest.addDiscard(tableIds, ranges.toByteArray(), maxStamp), ranges));
+        return lastDiscard.copy();
+    }
+
+    /** Completes once all earlier discards are in effect. */
+    CompletableFuture<Void> awaitDiscards() {
+        return lastDiscard;
+    }
+
+    /** Call this only between frames. The edit that commits the flush ends with change, which alters changedRanges. */
+    private CompletableFuture<Void> rotateMemtable(UnaryOperator<Manifest> change, BitSet changedRanges) {
+        Memtable flushed = memtable;
+        var checkpoint = new Manifest.Checkpoint(log.getDurablePosition(), new TreeMap<>(state));
+        memtable = new Memtable(settings);
+        memtableStartPosition = checkpoint.logPosition();
+        memtableAgeTicks = 0;
+        catalog.addMemtable(memtable);
+        flushingCount++;
+        CompletableFuture<Void> flush = lastFlush
+                .thenCompose(_ -> tasks.retryWhileDiskFull(() -> writeMemtable(flushed)))
+                .thenCompose(files -> catalog.edit(
+                        files,
+                        manifest -> change.apply(manifest.addFiles(files, manifest.discardSequence())
+                                .withCheckpoint(checkpoint)),
+                        () -> {
+                            catalog.removeMemtable(flushed);
+                            cache.invalidate(changedRanges);
+                            finishFlush(files, checkpoint);
+                        }));
+        lastFlush = flush;
+        tasks.requireSuccess(flush);
+        return flush;
+    }
+
+    private CompletableFuture<List<SortedFile>> writeMemtable(Memtable flushed) {
+        SortedFileWriter writer = store.createWriter();
+        var rows = new MergedPartitions(List.of(flushed.scan(KeySelection.selectTables(null, settings.rangeCount()))));
+        return new RewriteJob(rows, writer::addRow, List.of(writer)).run(tasks, JobKind.FLUSH);
+    }
+
+    private void finishFlush(List<SortedFile> files, Manifest.Checkpoint checkpoint) {
+        flushingCount--;
+        flushedBytes += SortedFile.sumSizes(files);
+        log.releaseBelow(checkpoint.logPosition());
+        flushListener.run();
+    }
+
+    long getFlushedBytes() {
+        return flushedBytes;
+    }
+}

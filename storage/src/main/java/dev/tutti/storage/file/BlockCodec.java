@@ -1,0 +1,79 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.storage.rows.KeyHash;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * The envelope of every block: {@code checksum (4), content length (4), content}. The content is LZ4-compressed if it
+ * is stored in fewer bytes than its length. The checksum also covers the file id and offset, so a block that the disk
+ * wrote or read at the wrong position is detected.
+ */
+final class BlockCodec {
+    static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    private static final int MAX_COMPRESSION_RATIO = 255;
+    private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+    private static final LZ4SafeDecompressor DECOMPRESSOR =
+            LZ4Factory.fastestInstance().safeDecompressor();
+
+    private BlockCodec() {}
+
+    /** Appends the block that will lie at fileOffset to output, and returns its stored length. */
+    static int encode(ByteWriter content, boolean isCompressed, long fileId, long fileOffset, ByteWriter output) {
+        int length = content.length();
+        int capacity = COMPRESSOR.maxCompressedLength(length);
+        int start = output.reserve(HEADER_BYTES + capacity);
+        byte[] array = output.array();
+        int storedLength = isCompressed
+                ? COMPRESSOR.compress(content.array(), 0, length, array, start + HEADER_BYTES, capacity)
+                : length;
+        if (storedLength >= length) {
+            storedLength = length;
+            System.arraycopy(content.array(), 0, array, start + HEADER_BYTES, length);
+        }
+        int blockLength = HEADER_BYTES + storedLength;
+        output.truncate(start + blockLength);
+        Bytes.putInt(array, start + Integer.BYTES, length);
+        Bytes.putInt(array, start, computeChecksum(array, start, blockLength, fileId, fileOffset));
+        return blockLength;
+    }
+
+    /**
+     * Replaces content with that of the block in array[start, start + blockLength).
+     *
+     * @throws MalformedDataException if the block is corrupt
+     */
+    static void decode(byte[] array, int start, int blockLength, long fileId, long fileOffset, ByteWriter content) {
+        if (blockLength < HEADER_BYTES
+                || Bytes.getInt(array, start) != computeChecksum(array, start, blockLength, fileId, fileOffset)) {
+            throw new MalformedDataException("checksum mismatch");
+        }
+        int length = Bytes.getInt(array, start + Integer.BYTES);
+        int storedLength = blockLength - HEADER_BYTES;
+        if (length < storedLength || length > (long) storedLength * MAX_COMPRESSION_RATIO) {
+            throw new MalformedDataException("content length " + length + " in " + storedLength + " stored bytes");
+        }
+        content.clear().reserve(length);
+        if (length == storedLength) {
+            System.arraycopy(array, start + HEADER_BYTES, content.array(), 0, length);
+            return;
+        }
+        try {
+            content.truncate(
+                    DECOMPRESSOR.decompress(array, start + HEADER_BYTES, storedLength, content.array(), 0, length));
+        } catch (LZ4Exception e) {
+            throw new MalformedDataException("invalid LZ4 data", e);
+        }
+    }
+
+    private static int computeChecksum(byte[] array, int start, int blockLength, long fileId, long fileOffset) {
+        return Bytes.computeChecksum(array, start + Integer.BYTES, blockLength - Integer.BYTES)
+                ^ (int) KeyHash.remix(KeyHash.remix(fileId) + fileOffset);
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.storage.rows.KeyHash;
+import dev.tutti.storage.rows.KeySelection;
+import java.util.Arrays;
+
+/**
+ * An index over consecutive blocks, searched in its stored form. A segment's index lists data blocks and has a Bloom
+ * filter; a file's root index lists segment indexes. Immutable.
+ *
+ * <pre>
+ * entryCount (4), filterWordCount (4), entries, filter words (8 each), keys
+ * entry: tableId (4), token (8), maxStamp (8), blockOffset (8), blockLength (4), offset within keys (4)
+ * key:   sized partition key bytes, sized row key
+ * </pre>
+ *
+ * An entry holds the <i>last</i> key of its block, with the row key {@link #PARTITION_END} if that partition ends there.
+ */
+final class BlockIndex {
+    static final byte[] PARTITION_END = RowSlice.ALL.end();
+
+    private static final int HEADER_BYTES = 8;
+    private static final int TOKEN = 4;
+    private static final int MAX_STAMP = 12;
+    private static final int BLOCK_OFFSET = 20;
+    private static final int BLOCK_LENGTH = 28;
+    private static final int KEY_OFFSET = 32;
+    private static final int ENTRY_BYTES = 36;
+    private static final int FILTER_PROBE_COUNT = 5;
+
+    private final byte[] content;
+    private final int entryCount;
+    private final int filterWordCount;
+    private final int filterStart;
+    private final int keysStart;
+
+    BlockIndex(byte[] content) {
+        this.content = content;
+        entryCount = Bytes.getInt(content, 0);
+        filterWordCount = Bytes.getInt(content, Integer.BYTES);
+        filterStart = getEntryStart(entryCount);
+        keysStart = filterStart + filterWordCount * Long.BYTES;
+    }
+
+    /** Returns the filter hash that says that the partition has header rows. */
+    static long computeHeaderHash(long partitionHash) {
+        return KeyHash.remix(partitionHash + 1);
+    }
+
+    static int selectFilterWord(long hash, int wordCount) {
+        return (int) (((hash >>> Integer.SIZE) * wordCount) >>> Integer.SIZE);
+    }
+
+    /** All of a key's bits lie in one word, so a lookup costs one cache miss. */
+    static long computeFilterBits(long hash) {
+        long bits = 0;
+        for (int probe = 0; probe < FILTER_PROBE_COUNT; probe++) {
+            bits |= 1L << (hash >>> (6 * probe));
+        }
+        return bits;
+    }
+
+    boolean mightContain(long hash) {
+        if (filterWordCount == 0) {
+            return true;
+        }
+        long bits = computeFilterBits(hash);
+        return (Bytes.getLong(content, filterStart + selectFilterWord(hash, filterWordCount) * Long.BYTES) & bits)
+                == bits;
+    }
+
+    int getSizeBytes() {
+        return content.length;
+    }
+
+    int getEntryCount() {
+        return entryCount;
+    }
+
+    int getTableId(int entry) {
+        return Bytes.getInt(content, getEntryStart(entry));
+    }
+
+    long getToken(int entry) {
+        return Bytes.getLong(content, getEntryStart(entry) + TOKEN);
+    }
+
+    long getMaxStamp(int entry) {
+        return Bytes.getLong(content, getEntryStart(entry) + MAX_STAMP);
+    }
+
+    long getBlockOffset(int entry) {
+        return Bytes.getLong(content, getEntryStart(entry) + BLOCK_OFFSET);
+    }
+
+    int getBlockLength(int entry) {
+        return Bytes.getInt(content, getEntryStart(entry) + BLOCK_LENGTH);
+    }
+
+    private static int getEntryStart(int entry) {
+        return HEADER_BYTES + entry * ENTRY_BYTES;
+    }
+
+    /** Returns an index of only that entry, without a filter. */
+    BlockIndex copyEntry(int entry) {
+        ByteReader keys = openKey(entry);
+        var key = new PartitionKey(getTableId(entry), getToken(entry), keys.readSizedBytes());
+        var builder = new BlockIndexBuilder();
+        builder.addEntry(key, keys.readSizedBytes(), getMaxStamp(entry), getBlockOffset(entry), getBlockLength(entry));
+        return new BlockIndex(builder.build().toByteArray());
+    }
+
+    /** Returns the first entry at or above the key, or the entry count. */
+    int findCeiling(PartitionKey key, byte[] rowKey) {
+        int low = 0;
+        int high = entryCount;
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (compareEntry(middle, key, rowKey) < 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns whether the entry's block ends with rows of the partition that the next block continues. */
+    boolean isContinued(int entry, PartitionKey key) {
+        return compareEntry(entry, key, PARTITION_END) < 0 && compareEntry(entry, key, Bytes.EMPTY) >= 0;
+    }
+
+    /**
+     * Returns the first entry from start on whose block may hold a selected atom, or the entry count.
+     *
+     * @param lowerBound at or below the first key of entry 0's block
+     */
+    int findSelected(int start, PartitionKey lowerBound, KeySelection selection) {
+        int entry = start;
+        while (entry < entryCount) {
+            if (!selection.includesStamp(getMaxStamp(entry))) {
+                entry++;
+                continue;
+            }
+            PartitionKey blockStart = getLowerBound(entry, lowerBound);
+            PartitionKey ceiling = selection.findCeiling(blockStart.tableId(), blockStart.token());
+            if (ceiling == null) {
+                break;
+            }
+            if (compareEntry(entry, ceiling, Bytes.EMPTY) >= 0) {
+                return entry;
+            }
+            entry = findCeiling(ceiling, Bytes.EMPTY);
+        }
+        return entryCount;
+    }
+
+    /** Returns a table and token at or below the first key of the entry's block, given those for entry 0. */
+    PartitionKey getLowerBound(int entry, PartitionKey firstLowerBound) {
+        return entry == 0 ? firstLowerBound : new PartitionKey(getTableId(entry - 1), getToken(entry - 1), Bytes.EMPTY);
+    }
+
+    private int compareEntry(int entry, PartitionKey key, byte[] rowKey) {
+        int order = Integer.compare(getTableId(entry), key.tableId());
+        if (order == 0) {
+            order = Long.compare(getToken(entry), key.token());
+        }
+        if (order != 0) {
+            return order;
+        }
+        ByteReader keys = openKey(entry);
+        order = compareSizedBytes(keys, key.bytes());
+        return order != 0 ? order : compareSizedBytes(keys, rowKey);
+    }
+
+    private ByteReader openKey(int entry) {
+        int offset = keysStart + Bytes.getInt(content, getEntryStart(entry) + KEY_OFFSET);
+        return new ByteReader(content, offset, content.length - offset);
+    }
+
+    private int compareSizedBytes(ByteReader input, byte[] other) {
+        int length = input.readVarInt();
+        int offset = input.skip(length);
+        return Arrays.compareUnsigned(content, offset, offset + length, other, 0, other.length);
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import java.io.IOException;
+
+/**
+ * Reads and verifies blocks, keeping the last data block. Throws {@link DamagedBlockException}, and {@link
+ * WouldBlockException} if it may not block. Reusable; not thread-safe.
+ */
+final class BlockReader {
+    private static final long NONE = -1;
+
+    private final boolean mayBlock;
+    private final ByteWriter content = new ByteWriter();
+    private long contentFileId = NONE;
+    private long contentOffset;
+
+    /** Stored bytes, which may reach past the last block that was requested. */
+    private final ByteWriter stored = new ByteWriter();
+
+    private long storedFileId = NONE;
+    private long storedOffset;
+    private long blockCount;
+    private long readBytes;
+
+    BlockReader(boolean mayBlock) {
+        this.mayBlock = mayBlock;
+    }
+
+    /** Returns a segment's index; if it is known to be damaged, one whose only block is the damaged one. */
+    BlockIndex readSegment(LiveFile source, int segment, boolean shouldCache) {
+        SortedFile file = source.file();
+        BlockIndex index = file.getCachedSegment(segment);
+        if (index != null) {
+            return index;
+        }
+        BlockIndex root = file.getRoot();
+        if (source.isDamaged(root.getBlockOffset(segment))) {
+            return root.copyEntry(segment);
+        }
+        var indexContent = new ByteWriter(root.getBlockLength(segment));
+        try {
+            readBlock(file, root, segment, segment, indexContent);
+        } catch (IOException | MalformedDataException e) {
+            throw file.describeDamage(root, segment, file.getLowerBound(), e);
+        }
+        // BlockIndex ignores the array's unused end.
+        index = new BlockIndex(indexContent.array());
+        if (shouldCache) {
+            file.cacheSegment(segment, index);
+        }
+        return index;
+    }
+
+    /** Returns whether the entry's block was read ahead. */
+    boolean isBuffered(SortedFile file, BlockIndex index, int entry) {
+        long start = index.getBlockOffset(entry) - storedOffset;
+        return storedFileId == file.getId() && start >= 0 && start + index.getBlockLength(entry) <= stored.length();
+    }
+
+    /**
+     * Returns the content of the entry's data block, which is empty if the block is known to be damaged.
+     *
+     * @param index the index of the segment
+     * @param lastEntry the last block to read ahead
+     */
+    ByteWriter readData(LiveFile source, int segment, BlockIndex index, int entry, int lastEntry) {
+        SortedFile file = source.file();
+        long offset = index.getBlockOffset(entry);
+        if (source.isDamaged(offset)) {
+            contentFileId = NONE;
+            return content.clear();
+        }
+        if (contentFileId == file.getId() && contentOffset == offset) {
+            return content;
+        }
+        contentFileId = NONE;
+        try {
+            readBlock(file, index, entry, lastEntry, content);
+        } catch (IOException | MalformedDataException e) {
+            throw file.describeDamage(index, entry, file.getRoot().getLowerBound(segment, file.getLowerBound()), e);
+        }
+        contentFileId = file.getId();
+        contentOffset = offset;
+        blockCount++;
+        readBytes += index.getBlockLength(entry);
+        return content;
+    }
+
+    private void readBlock(SortedFile file, BlockIndex index, int entry, int lastEntry, ByteWriter target)
+            throws IOException {
+        long offset = index.getBlockOffset(entry);
+        if (!isBuffered(file, index, entry)) {
+            int length = Math.toIntExact(index.getBlockOffset(lastEntry) + index.getBlockLength(lastEntry) - offset);
+            storedFileId = NONE;
+            stored.clear().reserve(length);
+            if (mayBlock) {
+                file.getHandle().read(offset, stored.array(), 0, length);
+            } else if (!file.getHandle().tryRead(offset, stored.array(), 0, length)) {
+                throw new WouldBlockException();
+            }
+            storedFileId = file.getId();
+            storedOffset = offset;
+        }
+        int start = (int) (offset - storedOffset);
+        BlockCodec.decode(stored.array(), start, index.getBlockLength(entry), file.getId(), offset, target);
+    }
+
+    long getBlockCount() {
+        return blockCount;
+    }
+
+    long getReadBytes() {
+        return readBytes;
+    }
+}

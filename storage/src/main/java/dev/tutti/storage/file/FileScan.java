@@ -1,0 +1,136 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.PartitionIterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over a file's selected partitions. It reads neither segments nor blocks whose keys or greatest stamp the
+ * selection excludes, but does not filter the atoms of the others by stamp. Methods block, and throw {@link
+ * DamagedBlockException}.
+ */
+public final class FileScan implements PartitionIterator {
+    /** Read-ahead doubles up to this, so that a short scan reads little. */
+    private static final int MAX_READ_AHEAD_BLOCK_COUNT = 32;
+
+    private final LiveFile source;
+    private final KeySelection selection;
+    private final BlockReader reader = new BlockReader(true);
+    private final Fragment fragment = new Fragment();
+    private final RowCursor row = new RowCursor();
+    private int segment = -1;
+    private @Nullable BlockIndex index;
+    private PartitionKey segmentLowerBound;
+    private int entry;
+    private int readAheadBlockCount = 1;
+
+    /** Whether fragment is positioned on one that has not been returned yet. */
+    private boolean isFragmentPending;
+
+    private @Nullable PartitionKey key;
+    private long discardedStamp;
+
+    /** Returns a scan of each file whose summary admits a selected atom. Does no I/O. */
+    public static List<FileScan> openAll(List<LiveFile> files, KeySelection selection) {
+        return files.stream()
+                .filter(source -> source.overlaps(selection))
+                .map(source -> new FileScan(source, selection))
+                .toList();
+    }
+
+    private FileScan(LiveFile source, KeySelection selection) {
+        this.source = source;
+        this.selection = selection;
+        segmentLowerBound = source.file().getLowerBound();
+    }
+
+    @Override
+    public @Nullable PartitionKey nextPartition() {
+        while (peekFragment()) {
+            isFragmentPending = false;
+            if (key == null || !fragment.hasKey(key)) {
+                key = fragment.copyKey();
+                discardedStamp = source.getDiscardedStamp(key);
+                if (selection.includes(key)
+                        && discardedStamp < source.file().getSummary().maxStamp()) {
+                    fragment.openRows(row, discardedStamp);
+                    return key;
+                }
+            }
+        }
+        return null;
+    }
+
+    @Override
+    public boolean nextRow() {
+        while (!row.next()) {
+            if (key == null || !peekFragment() || !fragment.hasKey(key)) {
+                return false;
+            }
+            isFragmentPending = false;
+            fragment.openRows(row, discardedStamp);
+        }
+        return true;
+    }
+
+    @Override
+    public RowCursor getRow() {
+        return row;
+    }
+
+    public long getBlockCount() {
+        return reader.getBlockCount();
+    }
+
+    public long getReadBytes() {
+        return reader.getReadBytes();
+    }
+
+    private boolean peekFragment() {
+        while (!isFragmentPending) {
+            isFragmentPending = fragment.next();
+            if (!isFragmentPending && !loadNextBlock()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean loadNextBlock() {
+        SortedFile file = source.file();
+        BlockIndex root = file.getRoot();
+        while (true) {
+            if (index != null) {
+                entry = index.findSelected(entry + 1, segmentLowerBound, selection);
+                if (entry < index.getEntryCount()) {
+                    int lastEntry = reader.isBuffered(file, index, entry) ? entry : findReadAheadEnd(index);
+                    fragment.reset(reader.readData(source, segment, index, entry, lastEntry));
+                    return true;
+                }
+            }
+            index = null;
+            segment = root.findSelected(segment + 1, file.getLowerBound(), selection);
+            if (segment == root.getEntryCount()) {
+                return false;
+            }
+            segmentLowerBound = root.getLowerBound(segment, file.getLowerBound());
+            index = reader.readSegment(source, segment, false);
+            entry = -1;
+        }
+    }
+
+    private int findReadAheadEnd(BlockIndex segmentIndex) {
+        int limit = Math.min(segmentIndex.getEntryCount(), entry + readAheadBlockCount);
+        readAheadBlockCount = Math.min(MAX_READ_AHEAD_BLOCK_COUNT, 2 * readAheadBlockCount);
+        int next = entry + 1;
+        while (next < limit
+                && !source.isDamaged(segmentIndex.getBlockOffset(next))
+                && segmentIndex.findSelected(next, segmentLowerBound, selection) == next) {
+            next++;
+        }
+        return next - 1;
+    }
+}

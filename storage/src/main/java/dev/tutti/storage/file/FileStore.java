@@ -1,0 +1,63 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.StorageSettings;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What the sorted files of one engine share: their directory, their ids and the index cache. Thread-safe. */
+public final class FileStore {
+    private static final Pattern FILE_NAME = Pattern.compile("data-(\\d{1,18})\\.sst");
+
+    private final Path directory;
+    private final FileSystem fileSystem;
+    private final StorageSettings settings;
+    private final IndexCache indexCache;
+    private final AtomicLong lastFileId;
+
+    public FileStore(Path directory, FileSystem fileSystem, StorageSettings settings, long lastFileId) {
+        this.directory = directory;
+        this.fileSystem = fileSystem;
+        this.settings = settings;
+        this.lastFileId = new AtomicLong(lastFileId);
+        indexCache = new IndexCache(settings.indexCacheBytes());
+    }
+
+    /** Returns the id of the sorted file with that name, if it names one. */
+    public static OptionalLong parseFileId(String name) {
+        Matcher matcher = FILE_NAME.matcher(name);
+        return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    /** Does no I/O. */
+    public SortedFileWriter createWriter() {
+        return new SortedFileWriter(this, lastFileId.incrementAndGet());
+    }
+
+    public Path getPath(long fileId) {
+        return directory.resolve("data-" + fileId + ".sst");
+    }
+
+    public long getCachedIndexBytes() {
+        return indexCache.getSizeBytes();
+    }
+
+    Path getDirectory() {
+        return directory;
+    }
+
+    FileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    StorageSettings getSettings() {
+        return settings;
+    }
+
+    IndexCache getIndexCache() {
+        return indexCache;
+    }
+}

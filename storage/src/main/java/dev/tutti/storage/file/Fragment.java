@@ -1,0 +1,73 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.rows.RowFilter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cursor over a data block, which is a sequence of fragments: {@code partition key, length (4), row list}. A
+ * fragment holds all of a partition's rows in that block.
+ */
+final class Fragment {
+    private final ByteReader input = new ByteReader();
+    private @Nullable RowFilter discardFilter;
+    private int tableId;
+    private long token;
+    private int keyOffset;
+    private int keyLength;
+    private int rowsOffset;
+    private int rowsLength;
+
+    /** Starts a fragment and returns the offset of its rows. */
+    static int writeStart(ByteWriter block, PartitionKey key) {
+        key.writeTo(block);
+        return block.writeInt(0).length();
+    }
+
+    static void writeEnd(ByteWriter block, int rowsOffset) {
+        Bytes.putInt(block.array(), rowsOffset - Integer.BYTES, block.length() - rowsOffset);
+    }
+
+    void reset(ByteWriter block) {
+        input.reset(block.array(), 0, block.length());
+    }
+
+    boolean next() {
+        if (!input.hasRemaining()) {
+            return false;
+        }
+        tableId = input.readVarInt();
+        token = input.readLong();
+        keyLength = input.readVarInt();
+        keyOffset = input.skip(keyLength);
+        rowsLength = input.readInt();
+        rowsOffset = input.skip(rowsLength);
+        return true;
+    }
+
+    boolean hasKey(PartitionKey key) {
+        return token == key.token()
+                && tableId == key.tableId()
+                && Arrays.equals(input.array(), keyOffset, keyOffset + keyLength, key.bytes(), 0, key.bytes().length);
+    }
+
+    PartitionKey copyKey() {
+        return new PartitionKey(tableId, token, Arrays.copyOfRange(input.array(), keyOffset, keyOffset + keyLength));
+    }
+
+    /** Resets target to the rows, without the atoms at or below discardedStamp; see {@link LiveFile}. */
+    void openRows(RowCursor target, long discardedStamp) {
+        target.reset(input.array(), rowsOffset, rowsLength);
+        if (discardedStamp != LiveFile.NOTHING_DISCARDED) {
+            if (discardFilter == null) {
+                discardFilter = new RowFilter();
+            }
+            discardFilter.filterRowList(target, atom -> atom.stamp() > discardedStamp);
+        }
+    }
+}

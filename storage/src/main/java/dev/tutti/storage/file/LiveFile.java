@@ -1,0 +1,45 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.storage.rows.KeySelection;
+import java.util.List;
+
+/**
+ * A sorted file without the parts that the manifest hides. Immutable.
+ *
+ * @param discards those that apply to this file
+ * @param damagedOffsets the blocks that were reported as damaged, which readers treat as empty
+ */
+public record LiveFile(SortedFile file, List<Discard> discards, List<Long> damagedOffsets) {
+    static final long NOTHING_DISCARDED = Long.MIN_VALUE;
+
+    /** Returns the stamp at or below which the partition's atoms are hidden, or {@link #NOTHING_DISCARDED}. */
+    long getDiscardedStamp(PartitionKey key) {
+        return discards.isEmpty() ? NOTHING_DISCARDED : getDiscardedStamp(key.tableId(), file.getRange(key.token()));
+    }
+
+    private long getDiscardedStamp(int tableId, int range) {
+        long stamp = NOTHING_DISCARDED;
+        for (Discard discard : discards) {
+            if (discard.covers(tableId, range)) {
+                stamp = Math.max(stamp, discard.maxStamp());
+            }
+        }
+        return stamp;
+    }
+
+    public boolean hasDiscardedAtoms(int tableId, int range) {
+        return getDiscardedStamp(tableId, range) != NOTHING_DISCARDED;
+    }
+
+    boolean isDamaged(long blockOffset) {
+        return !damagedOffsets.isEmpty() && damagedOffsets.contains(blockOffset);
+    }
+
+    /** Returns whether the summary admits a selected atom. */
+    boolean overlaps(KeySelection selection) {
+        return selection.includesStamp(file.getSummary().maxStamp())
+                && selection.getRanges().intersects(file.getRanges())
+                && file.getSummary().tables().stream().anyMatch(table -> selection.includesTable(table.tableId()));
+    }
+}

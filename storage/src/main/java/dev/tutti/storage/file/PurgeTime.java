@@ -1,0 +1,22 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.AtomKind;
+import java.util.concurrent.TimeUnit;
+
+/** When an atom may be purged. */
+public final class PurgeTime {
+    /** The purge time of a plain cell. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    private PurgeTime() {}
+
+    /** Returns the least purge horizon that allows purging the atom: the latest of its stamp, timestamp and expiry. */
+    public static long compute(AtomCursor atom) {
+        if (atom.kind() == AtomKind.PLAIN) {
+            return NEVER;
+        }
+        long time = Math.max(atom.stamp(), atom.timestamp());
+        return atom.isTombstone() ? time : Math.max(time, TimeUnit.SECONDS.toMicros(atom.expirySeconds()));
+    }
+}

@@ -1,0 +1,148 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.runtime.FileHandle;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.rows.KeyHash;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a {@link SortedFile}. Methods block; use it from one thread at a time. */
+public final class SortedFileWriter {
+    /** Larger unsynced writes delay the log's syncs. */
+    private static final int SYNC_INTERVAL_BYTES = 1 << 20;
+
+    /** A segment has one data block per this many bytes of block size: 128 blocks of 4 KiB. */
+    private static final int BLOCK_BYTES_PER_SEGMENT_ENTRY = 32;
+
+    private final FileStore store;
+    private final long fileId;
+    private final int blockBytes;
+    private final ByteWriter unwritten = new ByteWriter();
+    private final ByteWriter block = new ByteWriter();
+    private final FileSummaryBuilder summary;
+    private final BlockIndexBuilder root = new BlockIndexBuilder();
+    private BlockIndexBuilder segment = new BlockIndexBuilder();
+    private @Nullable FileHandle handle;
+    private long writtenBytes;
+    private @Nullable PartitionKey lastKey;
+    private int fragmentRowsOffset;
+    private int lastRowOffset;
+    private long blockMaxStamp = Long.MIN_VALUE;
+
+    SortedFileWriter(FileStore store, long fileId) {
+        this.store = store;
+        this.fileId = fileId;
+        blockBytes = store.getSettings().blockBytes();
+        summary = new FileSummaryBuilder(store.getSettings().rangeCount());
+    }
+
+    /** Appends the current row, which must be above all earlier ones. */
+    public void addRow(PartitionKey key, RowCursor row) throws IOException {
+        PartitionKey previousKey = lastKey;
+        if (!key.equals(previousKey)) {
+            if (previousKey != null) {
+                Fragment.writeEnd(block, fragmentRowsOffset);
+                if (block.length() >= blockBytes) {
+                    finishBlock(previousKey, BlockIndex.PARTITION_END, false);
+                }
+            }
+            lastKey = key;
+            summary.addPartition(key);
+            beginFragment(key, row);
+        } else if (block.length() - fragmentRowsOffset >= blockBytes) {
+            // Only a partition larger than a block is split, so a small one costs one read.
+            Fragment.writeEnd(block, fragmentRowsOffset);
+            var lastRow = new RowCursor().reset(block.array(), lastRowOffset, block.length() - lastRowOffset);
+            lastRow.next();
+            finishBlock(key, lastRow.copyKey(), false);
+            beginFragment(key, row);
+        }
+        lastRowOffset = block.length();
+        block.writeBytes(row.array(), row.rowOffset(), row.rowLength());
+        blockMaxStamp = Math.max(blockMaxStamp, summary.addRow(row));
+    }
+
+    private void beginFragment(PartitionKey key, RowCursor firstRow) {
+        fragmentRowsOffset = Fragment.writeStart(block, key);
+        long hash = KeyHash.compute(key);
+        segment.addFilterHash(hash);
+        if (!firstRow.isRegular()) {
+            segment.addFilterHash(BlockIndex.computeHeaderHash(hash));
+        }
+    }
+
+    private void finishBlock(PartitionKey key, byte[] rowKey, boolean isLast) throws IOException {
+        segment.addEntry(key, rowKey, blockMaxStamp, getOffset(), appendBlock(block, true));
+        block.clear();
+        blockMaxStamp = Long.MIN_VALUE;
+        if (isLast || segment.getEntryCount() >= blockBytes / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
+            root.addEntry(key, rowKey, segment.getMaxStamp(), getOffset(), appendBlock(segment.build(), false));
+            segment = new BlockIndexBuilder();
+        }
+        if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
+            writeAndSync();
+        }
+    }
+
+    private long getOffset() {
+        return writtenBytes + unwritten.length();
+    }
+
+    private int appendBlock(ByteWriter content, boolean isCompressed) {
+        return BlockCodec.encode(content, isCompressed, fileId, getOffset(), unwritten);
+    }
+
+    private void writeAndSync() throws IOException {
+        if (handle == null) {
+            handle = store.getFileSystem().open(store.getPath(fileId), FileSystem.Mode.WRITE);
+        }
+        handle.write(writtenBytes, unwritten.array(), 0, unwritten.length());
+        handle.sync();
+        writtenBytes += unwritten.length();
+        unwritten.clear();
+    }
+
+    /** Makes the file and its name durable and opens it. Returns null, having created no file, if it has no row. */
+    public @Nullable SortedFile finish() throws IOException {
+        if (lastKey == null) {
+            return null;
+        }
+        Fragment.writeEnd(block, fragmentRowsOffset);
+        finishBlock(lastKey, BlockIndex.PARTITION_END, true);
+        var trailer = new ByteWriter().writeInt(SortedFile.MAGIC).writeInt(SortedFile.FORMAT_VERSION);
+        trailer.writeInt(appendBlock(root.build(), false));
+        trailer.writeInt(
+                appendBlock(new ByteWriter().writeBytes(Cbor.encode(summary.build(root.getMaxStamp()))), true));
+        appendBlock(trailer, false);
+        writeAndSync();
+        closeHandle();
+        store.getFileSystem().syncDirectory(store.getDirectory());
+        try {
+            return SortedFile.open(store, fileId, writtenBytes);
+        } catch (MalformedDataException e) {
+            throw new IOException("file " + store.getPath(fileId) + " is corrupt after writing", e);
+        }
+    }
+
+    /** Deletes what was written. */
+    public void abort() throws IOException {
+        try {
+            closeHandle();
+        } finally {
+            store.getFileSystem().delete(store.getPath(fileId));
+        }
+    }
+
+    private void closeHandle() throws IOException {
+        FileHandle openHandle = handle;
+        handle = null;
+        if (openHandle != null) {
+            openHandle.close();
+        }
+    }
+}

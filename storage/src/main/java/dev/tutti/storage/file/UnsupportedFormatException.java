@@ -1,0 +1,14 @@
+package dev.tutti.storage.file;
+
+import java.io.IOException;
+import java.nio.file.Path;
+
+/** An intact file was written by another version. It is refused, never treated as damage. */
+public final class UnsupportedFormatException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public UnsupportedFormatException(Path file, int formatVersion, int supportedVersion) {
+        super(file + " has format version " + formatVersion + ", but this version of Tutti reads only "
+                + supportedVersion);
+    }
+}

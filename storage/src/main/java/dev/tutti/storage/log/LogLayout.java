@@ -1,0 +1,79 @@
+package dev.tutti.storage.log;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.runtime.FileSystem;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The log is one stream of frames, cut into segment files of equal size. A frame is one group commit. It starts on a
+ * new disk block, so a torn write cannot harm an earlier frame, and it may span segments.
+ *
+ * <pre>
+ * position (8), payload length (4), payload checksum (4), header checksum (4), payload, zero padding
+ * </pre>
+ *
+ * The position tells a frame from the old content of a recycled segment.
+ *
+ * @param salt random, and part of the header checksum, so that a stored value cannot imitate a header
+ */
+public record LogLayout(Path directory, int segmentBytes, int salt) {
+    static final int ALIGNMENT = FileSystem.SYNCHRONOUS_ALIGNMENT;
+    static final int HEADER_BYTES = 20;
+
+    private static final int PAYLOAD_LENGTH = 8;
+    private static final int PAYLOAD_CHECKSUM = 12;
+    private static final int HEADER_CHECKSUM = 16;
+    private static final Pattern FILE_NAME = Pattern.compile("log-(\\d{1,18})\\.wal");
+
+    /** Returns the index of the segment with that name, if it names one. */
+    public static OptionalLong parseSegment(String name) {
+        Matcher matcher = FILE_NAME.matcher(name);
+        return matcher.matches() ? OptionalLong.of(Long.parseLong(matcher.group(1))) : OptionalLong.empty();
+    }
+
+    Path getPath(long segment) {
+        return directory.resolve("log-" + segment + ".wal");
+    }
+
+    long getSegment(long position) {
+        return position / segmentBytes;
+    }
+
+    int getOffset(long position) {
+        return (int) (position % segmentBytes);
+    }
+
+    static long getFrameLength(int payloadLength) {
+        return Math.ceilDiv((long) HEADER_BYTES + payloadLength, ALIGNMENT) * ALIGNMENT;
+    }
+
+    /** Fills in the header, for which frame has reserved space before the payload, and pads the frame. */
+    void sealFrame(ByteWriter frame, long position) {
+        int payloadLength = frame.length() - HEADER_BYTES;
+        int paddingStart = frame.reserve((int) getFrameLength(payloadLength) - frame.length());
+        byte[] array = frame.array();
+        Arrays.fill(array, paddingStart, frame.length(), (byte) 0);
+        Bytes.putLong(array, 0, position);
+        Bytes.putInt(array, PAYLOAD_LENGTH, payloadLength);
+        Bytes.putInt(array, PAYLOAD_CHECKSUM, Bytes.computeChecksum(array, HEADER_BYTES, payloadLength));
+        Bytes.putInt(array, HEADER_CHECKSUM, Bytes.computeChecksum(array, 0, HEADER_CHECKSUM) ^ salt);
+    }
+
+    boolean isValidHeader(byte[] header, long position) {
+        return Bytes.getLong(header, 0) == position
+                && Bytes.getInt(header, HEADER_CHECKSUM) == (Bytes.computeChecksum(header, 0, HEADER_CHECKSUM) ^ salt);
+    }
+
+    static int getPayloadLength(byte[] header) {
+        return Bytes.getInt(header, PAYLOAD_LENGTH);
+    }
+
+    static boolean isValidPayload(byte[] header, ByteWriter payload) {
+        return Bytes.getInt(header, PAYLOAD_CHECKSUM) == Bytes.computeChecksum(payload.array(), 0, payload.length());
+    }
+}

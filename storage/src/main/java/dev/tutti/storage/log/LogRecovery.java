@@ -1,0 +1,129 @@
+package dev.tutti.storage.log;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.FileHandle;
+import dev.tutti.core.runtime.FileSystem;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays the log. Only one frame is ever in flight, so an invalid frame is a torn tail if no valid header follows it,
+ * and damage otherwise. Frames after damage are still replayed. Methods block.
+ */
+public final class LogRecovery {
+    private final FileSystem fileSystem;
+    private final LogLayout layout;
+    private final NavigableSet<Long> segments = new TreeSet<>();
+    private final NavigableSet<Long> truncatedSegments = new TreeSet<>();
+    private final byte[] segmentContent;
+    private long loadedSegment = -1;
+    private long endPosition;
+    private boolean endsWithRecords;
+    private @Nullable String damage;
+
+    public LogRecovery(FileSystem fileSystem, LogLayout layout) throws IOException {
+        this.fileSystem = fileSystem;
+        this.layout = layout;
+        segmentContent = new byte[layout.segmentBytes()];
+        for (String name : fileSystem.list(layout.directory())) {
+            LogLayout.parseSegment(name).ifPresent(segments::add);
+        }
+    }
+
+    /** Passes every intact record at or after startPosition to consumer. */
+    public void replay(long startPosition, Consumer<LogRecord> consumer) throws IOException {
+        endPosition = startPosition;
+        long limit = segments.isEmpty() ? 0 : (segments.last() + 1) * layout.segmentBytes();
+        var header = new ByteWriter();
+        var payload = new ByteWriter();
+        for (long position = startPosition; position < limit; position += LogLayout.ALIGNMENT) {
+            read(position, LogLayout.HEADER_BYTES, header);
+            if (!layout.isValidHeader(header.array(), position)) {
+                continue;
+            }
+            if (position != endPosition) {
+                damage = "log is corrupt from position " + endPosition + " to " + position;
+            }
+            endPosition = position;
+            int payloadLength = LogLayout.getPayloadLength(header.array());
+            if (payloadLength >= 0 && payloadLength < limit - position) {
+                read(position + LogLayout.HEADER_BYTES, payloadLength, payload);
+                if (LogLayout.isValidPayload(header.array(), payload)) {
+                    replayPayload(payload, consumer);
+                    endPosition += LogLayout.getFrameLength(payloadLength);
+                    position = endPosition - LogLayout.ALIGNMENT;
+                }
+            }
+        }
+        // A frame is written only once the segment that its successor starts in exists.
+        if (endPosition > 0 && !segments.contains(layout.getSegment(endPosition))) {
+            damage = layout.getPath(layout.getSegment(endPosition)) + " is missing";
+        }
+    }
+
+    private void replayPayload(ByteWriter payload, Consumer<LogRecord> consumer) {
+        endsWithRecords = payload.length() > 0;
+        for (var input = new ByteReader(payload.array(), 0, payload.length()); input.hasRemaining(); ) {
+            consumer.accept(LogRecord.readFrom(input));
+        }
+    }
+
+    private void read(long position, int length, ByteWriter target) throws IOException {
+        target.clear();
+        while (target.length() < length) {
+            long next = position + target.length();
+            loadSegment(layout.getSegment(next));
+            int offset = layout.getOffset(next);
+            target.writeBytes(
+                    segmentContent, offset, Math.min(length - target.length(), segmentContent.length - offset));
+        }
+    }
+
+    /** What is missing of a segment reads as zeros. */
+    private void loadSegment(long segment) throws IOException {
+        if (segment == loadedSegment) {
+            return;
+        }
+        loadedSegment = segment;
+        int length = 0;
+        if (segments.contains(segment)) {
+            try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {
+                // The last process may have been killed during a write, which must be durable before it is exposed.
+                handle.sync();
+                length = (int) Math.min(handle.getSize(), segmentContent.length);
+                handle.read(0, segmentContent, 0, length);
+            }
+            if (length < segmentContent.length) {
+                truncatedSegments.add(segment);
+                damage = layout.getPath(segment) + " is truncated to " + length + " bytes";
+            }
+        }
+        Arrays.fill(segmentContent, length, segmentContent.length, (byte) 0);
+    }
+
+    /** Restores the size of truncated segments, which hides that damage: record it durably first. */
+    public void repairSegments() throws IOException {
+        for (long segment : truncatedSegments) {
+            loadSegment(segment);
+            try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {
+                int size = (int) handle.getSize();
+                handle.write(size, segmentContent, size, segmentContent.length - size);
+                handle.sync();
+            }
+        }
+    }
+
+    /** Returns a description of the damage that {@link #replay} found. */
+    public @Nullable String getDamage() {
+        return damage;
+    }
+
+    public RecoveredLog getResult() {
+        return new RecoveredLog(layout, segments, endPosition, endsWithRecords);
+    }
+}

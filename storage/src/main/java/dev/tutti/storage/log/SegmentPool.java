@@ -1,0 +1,138 @@
+package dev.tutti.storage.log;
+
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.FileHandle;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.task.StorageTasks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps fully allocated segments open ahead of the log's end, so that a log write changes no file metadata. It renames
+ * obsolete segments where it can and zeroes new ones otherwise. Confined to the loop.
+ */
+final class SegmentPool {
+    private static final int SPARE_SEGMENT_COUNT = 1;
+    private static final int ZEROING_STEP_BYTES = 1 << 20;
+    private static final String UNFINISHED_SEGMENT_NAME = "log.tmp";
+
+    private final StorageTasks tasks;
+    private final FileSystem fileSystem;
+    private final LogLayout layout;
+    private final long maxObsoleteSegmentCount;
+    private final Runnable readinessListener;
+    private final NavigableSet<Long> existingSegments;
+
+    /** Consecutive segments, from the one that holds the log's end. */
+    private final NavigableMap<Long, FileHandle> openSegments = new TreeMap<>();
+
+    private long nextSegmentToOpen;
+    private long lastRequiredSegment;
+    private long firstLiveSegment;
+    private boolean isPreparing;
+
+    SegmentPool(
+            StorageTasks tasks, FileSystem fileSystem, RecoveredLog log, long maxLogBytes, Runnable readinessListener) {
+        this.tasks = tasks;
+        this.fileSystem = fileSystem;
+        this.readinessListener = readinessListener;
+        layout = log.layout();
+        maxObsoleteSegmentCount = maxLogBytes / layout.segmentBytes() + SPARE_SEGMENT_COUNT;
+        existingSegments = new TreeSet<>(log.segments());
+        nextSegmentToOpen = layout.getSegment(log.endPosition());
+        lastRequiredSegment = nextSegmentToOpen;
+    }
+
+    /**
+     * Returns the segments from the one that holds startPosition to the one that holds endPosition; or null, in which
+     * case the readiness listener runs when another one is open.
+     */
+    @Nullable
+    List<FileHandle> acquireSegments(long startPosition, long endPosition) {
+        long firstSegment = layout.getSegment(startPosition);
+        while (!openSegments.isEmpty() && openSegments.firstKey() < firstSegment) {
+            tasks.runCleanup(openSegments.pollFirstEntry().getValue());
+        }
+        lastRequiredSegment = layout.getSegment(endPosition);
+        prepareNextSegment();
+        return lastRequiredSegment < nextSegmentToOpen
+                ? new ArrayList<>(
+                        openSegments.headMap(lastRequiredSegment, true).values())
+                : null;
+    }
+
+    /** Declares that the manifest durably starts replay at replayPosition. */
+    void releaseBelow(long replayPosition) {
+        firstLiveSegment = layout.getSegment(replayPosition);
+        while (existingSegments.headSet(firstLiveSegment).size() > maxObsoleteSegmentCount) {
+            Path surplusFile = layout.getPath(existingSegments.removeFirst());
+            tasks.runCleanup(() -> fileSystem.delete(surplusFile));
+        }
+        prepareNextSegment();
+    }
+
+    private void prepareNextSegment() {
+        if (isPreparing || nextSegmentToOpen > lastRequiredSegment + SPARE_SEGMENT_COUNT) {
+            return;
+        }
+        isPreparing = true;
+        long segment = nextSegmentToOpen;
+        tasks.requireSuccess(tasks.retryWhileDiskFull(() -> {
+                    boolean exists = existingSegments.contains(segment);
+                    Long recycled = exists
+                            ? null
+                            : existingSegments.headSet(firstLiveSegment, false).pollFirst();
+                    return tasks.runPaced(JobKind.FLUSH, () -> openSegment(segment, exists, recycled));
+                })
+                .thenAccept(handle -> {
+                    existingSegments.add(segment);
+                    openSegments.put(nextSegmentToOpen++, handle);
+                    isPreparing = false;
+                    prepareNextSegment();
+                    readinessListener.run();
+                }));
+    }
+
+    private FileHandle openSegment(long segment, boolean exists, @Nullable Long recycledSegment) throws IOException {
+        if (!exists) {
+            Path source = recycledSegment == null ? createZeroedFile() : layout.getPath(recycledSegment);
+            fileSystem.rename(source, layout.getPath(segment));
+            fileSystem.syncDirectory(layout.directory());
+        }
+        return fileSystem.open(layout.getPath(segment), FileSystem.Mode.SYNCHRONOUS);
+    }
+
+    private Path createZeroedFile() throws IOException {
+        Path file = layout.directory().resolve(UNFINISHED_SEGMENT_NAME);
+        fileSystem.delete(file);
+        var zeros = new byte[Math.min(ZEROING_STEP_BYTES, layout.segmentBytes())];
+        try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.WRITE)) {
+            for (int offset = 0; offset < layout.segmentBytes(); offset += zeros.length) {
+                handle.write(offset, zeros, 0, Math.min(zeros.length, layout.segmentBytes() - offset));
+                handle.sync();
+            }
+        } catch (IOException e) {
+            // A flush may need the space, and frees segments.
+            fileSystem.delete(file);
+            throw e;
+        }
+        return file;
+    }
+
+    long getSizeBytes() {
+        return (long) existingSegments.size() * layout.segmentBytes();
+    }
+
+    /** No write may be running. */
+    void close() {
+        openSegments.values().forEach(tasks::runCleanup);
+        openSegments.clear();
+    }
+}

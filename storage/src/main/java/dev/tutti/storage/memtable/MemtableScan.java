@@ -1,0 +1,95 @@
+package dev.tutti.storage.memtable;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.PartitionIterator;
+import dev.tutti.storage.rows.RowChunks;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Iterates over a memtable in key order, sorting one table's partitions of one range at a time. */
+final class MemtableScan implements PartitionIterator {
+    private record Entry(PartitionKey key, MemtablePartition partition) {}
+
+    private final Memtable memtable;
+    private final KeySelection selection;
+    private final RowCursor row = new RowCursor();
+
+    /** For each table, the ranges in which it has selected partitions that are not sorted yet. */
+    private @Nullable TreeMap<Integer, BitSet> pendingRanges;
+
+    /** In descending order. */
+    private final List<Entry> sortedEntries = new ArrayList<>();
+
+    private @Nullable RowChunks chunks;
+
+    MemtableScan(Memtable memtable, KeySelection selection) {
+        this.memtable = memtable;
+        this.selection = selection;
+    }
+
+    @Override
+    public @Nullable PartitionKey nextPartition() {
+        if (sortedEntries.isEmpty() && !sortNextRange()) {
+            return null;
+        }
+        Entry entry = sortedEntries.removeLast();
+        chunks = entry.partition().openSnapshot();
+        chunks.seekChunk(Bytes.EMPTY, row);
+        return entry.key();
+    }
+
+    private boolean sortNextRange() {
+        if (pendingRanges == null) {
+            pendingRanges = findOccupiedRanges();
+        }
+        if (pendingRanges.isEmpty()) {
+            return false;
+        }
+        int tableId = pendingRanges.firstKey();
+        BitSet ranges = pendingRanges.firstEntry().getValue();
+        int range = ranges.nextSetBit(0);
+        ranges.clear(range);
+        if (ranges.isEmpty()) {
+            pendingRanges.pollFirstEntry();
+        }
+        memtable.forEachInRange(range, partition -> {
+            PartitionKey key = partition.getKey();
+            if (key.tableId() == tableId && selection.includes(key)) {
+                sortedEntries.add(new Entry(key, partition));
+            }
+        });
+        sortedEntries.sort((first, second) -> second.key().compareTo(first.key()));
+        return true;
+    }
+
+    private TreeMap<Integer, BitSet> findOccupiedRanges() {
+        var rangesByTable = new TreeMap<Integer, BitSet>();
+        selection.getRanges().stream()
+                .forEach(range -> memtable.forEachInRange(range, partition -> {
+                    PartitionKey key = partition.getKey();
+                    if (selection.includes(key)) {
+                        rangesByTable
+                                .computeIfAbsent(key.tableId(), _ -> new BitSet())
+                                .set(range);
+                    }
+                }));
+        return rangesByTable;
+    }
+
+    @Override
+    public boolean nextRow() {
+        return row.next() || (Objects.requireNonNull(chunks).nextChunk(row) && row.next());
+    }
+
+    @Override
+    public RowCursor getRow() {
+        return row;
+    }
+}

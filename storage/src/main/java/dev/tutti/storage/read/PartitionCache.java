@@ -1,0 +1,215 @@
+package dev.tutti.storage.read;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.rows.KeyHash;
+import dev.tutti.storage.rows.RowSplice;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Small partitions, merged over all sources and kept current by writes. An entry is one array, which a write changes
+ * in place, so a hit costs two dependent memory accesses and the collector sees one object. Eviction is CLOCK with a
+ * two-bit use count. Confined to the loop.
+ *
+ * <pre>
+ * entry: end of rows (4), range generation (4), tableId (4), key length (4), key bytes, row list, spare bytes
+ * </pre>
+ */
+public final class PartitionCache {
+    private static final int GENERATION = 4;
+    private static final int TABLE_ID = 8;
+    private static final int KEY_LENGTH = 12;
+    private static final int KEY = 16;
+
+    /** The end of rows in an entry that only records that its partition is too large. */
+    private static final int WIDE = -1;
+
+    private static final int USE_COUNT_MASK = 3;
+    private static final int ARRAY_OVERHEAD_BYTES = 24;
+    private static final int CAPACITY_BYTES_PER_SLOT = 192;
+    private static final int SLOT_BYTES = 12;
+    private static final int MIN_SLOT_COUNT = 4;
+    private static final int MAX_SLOT_COUNT = 1 << 28;
+
+    /** The hand visits runs of slots in a scattered order; a linear sweep would leave the slots ahead of it dense. */
+    private static final int HAND_RUN_LENGTH = 16;
+
+    private static final int HAND_RUN_MULTIPLIER = 0x9E3779B9;
+
+    /** Per slot, a hash whose low bits are replaced by the use count. */
+    private final int[] tags;
+
+    private final byte[] @Nullable [] entries;
+    private final int mask;
+    private final int[] rangeGenerations;
+    private final RowSplice splice = new RowSplice();
+    private final long capacityBytes;
+    private final int maxPartitionBytes;
+    private long sizeBytes;
+    private int entryCount;
+    private int handStepCount;
+
+    public PartitionCache(long capacityBytes, int maxPartitionBytes, int rangeCount) {
+        int slotCount = Integer.highestOneBit(
+                Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT));
+        tags = new int[slotCount];
+        entries = new byte[slotCount][];
+        mask = slotCount - 1;
+        rangeGenerations = new int[rangeCount];
+        this.capacityBytes = capacityBytes;
+        this.maxPartitionBytes = maxPartitionBytes;
+        sizeBytes = (long) slotCount * SLOT_BYTES;
+    }
+
+    static boolean isWide(byte[] entry) {
+        return getRowsEnd(entry) == WIDE;
+    }
+
+    static int getRowsStart(byte[] entry) {
+        return KEY + Bytes.getInt(entry, KEY_LENGTH);
+    }
+
+    static int getRowsEnd(byte[] entry) {
+        return Bytes.getInt(entry, 0);
+    }
+
+    /** Returns the partition's entry, which is valid until the next call. */
+    byte @Nullable [] find(PartitionKey key) {
+        int slot = findSlot(key);
+        if (slot < 0) {
+            return null;
+        }
+        if ((tags[slot] & USE_COUNT_MASK) < USE_COUNT_MASK) {
+            tags[slot]++;
+        }
+        return entries[slot];
+    }
+
+    /** Stores all of the partition's visible rows; or, if isWide, only that they exceed maxPartitionBytes. */
+    void put(PartitionKey key, byte[] rows, int rowsLength, boolean isWide) {
+        if (findSlot(key) >= 0) {
+            return;
+        }
+        int rowsStart = KEY + key.bytes().length;
+        var entry = new byte[rowsStart + (isWide ? 0 : rowsLength)];
+        Bytes.putInt(entry, 0, isWide ? WIDE : entry.length);
+        Bytes.putInt(entry, GENERATION, getGeneration(key));
+        Bytes.putInt(entry, TABLE_ID, key.tableId());
+        Bytes.putInt(entry, KEY_LENGTH, key.bytes().length);
+        System.arraycopy(key.bytes(), 0, entry, KEY, key.bytes().length);
+        System.arraycopy(rows, 0, entry, rowsStart, entry.length - rowsStart);
+        int tag = computeTag(key);
+        int slot = getHomeSlot(tag);
+        while (entries[slot] != null) {
+            slot = (slot + 1) & mask;
+        }
+        tags[slot] = tag;
+        entries[slot] = entry;
+        entryCount++;
+        sizeBytes += entry.length + ARRAY_OVERHEAD_BYTES;
+        evictExcess();
+    }
+
+    /** Merges a write that has just become visible. */
+    public void apply(Mutation mutation) {
+        int slot = findSlot(mutation.key());
+        byte[] entry = slot < 0 ? null : entries[slot];
+        if (entry == null || isWide(entry)) {
+            return;
+        }
+        byte[] rows = mutation.rows();
+        int rowsStart = getRowsStart(entry);
+        int rowsEnd = getRowsEnd(entry);
+        int newRowsEnd = rowsEnd + splice.prepare(entry, rowsStart, rowsEnd, rows, 0, rows.length);
+        if (newRowsEnd - rowsStart > maxPartitionBytes) {
+            remove(slot);
+            return;
+        }
+        byte[] newEntry = newRowsEnd <= entry.length ? entry : new byte[newRowsEnd + newRowsEnd / 16];
+        splice.apply(entry, newEntry);
+        Bytes.putInt(newEntry, 0, newRowsEnd);
+        if (newEntry != entry) {
+            entries[slot] = newEntry;
+            sizeBytes += newEntry.length - entry.length;
+            evictExcess();
+        }
+    }
+
+    /** Forgets the ranges' partitions, in time independent of their number. */
+    public void invalidate(BitSet ranges) {
+        ranges.stream().forEach(range -> rangeGenerations[range]++);
+    }
+
+    public long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    private int getGeneration(PartitionKey key) {
+        return rangeGenerations[Tokens.getRange(key.token(), rangeGenerations.length)];
+    }
+
+    private static int computeTag(PartitionKey key) {
+        return (int) KeyHash.compute(key) & ~USE_COUNT_MASK;
+    }
+
+    private int getHomeSlot(int tag) {
+        return (tag >>> 2) & mask;
+    }
+
+    /** Returns a negative value if there is no current entry; removes an invalidated one. */
+    private int findSlot(PartitionKey key) {
+        int tag = computeTag(key);
+        for (int slot = getHomeSlot(tag); ; slot = (slot + 1) & mask) {
+            byte[] entry = entries[slot];
+            if (entry == null) {
+                return -1;
+            }
+            if ((tags[slot] & ~USE_COUNT_MASK) == tag && hasKey(entry, key)) {
+                if (Bytes.getInt(entry, GENERATION) == getGeneration(key)) {
+                    return slot;
+                }
+                remove(slot);
+                return -1;
+            }
+        }
+    }
+
+    private static boolean hasKey(byte[] entry, PartitionKey key) {
+        return Bytes.getInt(entry, TABLE_ID) == key.tableId()
+                && Arrays.equals(entry, KEY, getRowsStart(entry), key.bytes(), 0, key.bytes().length);
+    }
+
+    private void evictExcess() {
+        while (entryCount > 0 && (sizeBytes > capacityBytes || entryCount > tags.length / 4 * 3)) {
+            int step = handStepCount++;
+            int run = (step >>> Integer.numberOfTrailingZeros(HAND_RUN_LENGTH)) * HAND_RUN_MULTIPLIER;
+            int slot = (run * HAND_RUN_LENGTH + (step & (HAND_RUN_LENGTH - 1))) & mask;
+            if ((tags[slot] & USE_COUNT_MASK) > 0) {
+                tags[slot]--;
+            } else if (entries[slot] != null) {
+                remove(slot);
+            }
+        }
+    }
+
+    /** Closes the gap by moving later entries of the probe sequence back. */
+    private void remove(int slot) {
+        sizeBytes -= Objects.requireNonNull(entries[slot]).length + ARRAY_OVERHEAD_BYTES;
+        entryCount--;
+        int gap = slot;
+        for (int next = (gap + 1) & mask; entries[next] != null; next = (next + 1) & mask) {
+            if (((next - getHomeSlot(tags[next])) & mask) >= ((next - gap) & mask)) {
+                tags[gap] = tags[next];
+                entries[gap] = entries[next];
+                gap = next;
+            }
+        }
+        tags[gap] = 0;
+        entries[gap] = null;
+    }
+}

@@ -1,0 +1,169 @@
+package dev.tutti.storage.read;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.StorageException;
+import dev.tutti.storage.StorageSettings;
+import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.View;
+import dev.tutti.storage.file.DamagedBlockException;
+import dev.tutti.storage.file.WouldBlockException;
+import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.memtable.MemtablePartition;
+import dev.tutti.storage.rows.RowChunks;
+import dev.tutti.storage.task.StorageTasks;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Serves a read from the partition cache; else on the loop, from blocks that are in memory; else on a read thread.
+ * Confined to the loop.
+ */
+public final class ReadService {
+    private static final int MAX_PENDING_DISK_READ_COUNT = 1024;
+    private static final int MAX_IDLE_READER_COUNT = 64;
+
+    private final StorageTasks tasks;
+    private final Catalog catalog;
+    private final DamageTracker damage;
+    private final PartitionCache cache;
+    private final int maxCachedPartitionBytes;
+    private final ReadResultBuilder builder = new ReadResultBuilder();
+    private final PartitionReader loopReader;
+    private final ArrayDeque<PartitionReader> idleDiskReaders = new ArrayDeque<>();
+    private int pendingDiskReadCount;
+    private long readCount;
+    private long cacheHitCount;
+    private long diskReadCount;
+    private long blockCount;
+
+    public ReadService(StorageTasks tasks, Catalog catalog, DamageTracker damage, StorageSettings settings) {
+        this.tasks = tasks;
+        this.catalog = catalog;
+        this.damage = damage;
+        maxCachedPartitionBytes = PartitionReader.MAX_WHOLE_PARTITION_BLOCK_COUNT * settings.blockBytes();
+        cache = new PartitionCache(settings.partitionCacheBytes(), maxCachedPartitionBytes, settings.rangeCount());
+        loopReader = new PartitionReader(false, maxCachedPartitionBytes);
+    }
+
+    public void read(ReadCommand command, ReadCallback callback) {
+        readCount++;
+        StorageException refusal = tasks.isStopped()
+                ? StorageTasks.createClosedException()
+                : damage.checkToken(command.key().token());
+        if (refusal != null) {
+            callback.onFailure(refusal);
+            return;
+        }
+        byte[] entry = cache.find(command.key());
+        if (entry == null || PartitionCache.isWide(entry)) {
+            readOnLoop(command, entry != null, callback);
+            return;
+        }
+        cacheHitCount++;
+        int rowsStart = PartitionCache.getRowsStart(entry);
+        callback.onResult(builder.build(command, entry, rowsStart, PartitionCache.getRowsEnd(entry) - rowsStart));
+    }
+
+    private void readOnLoop(ReadCommand command, boolean isKnownWide, ReadCallback callback) {
+        View view = catalog.getView();
+        List<RowChunks> memtables = snapshotMemtables(view, command.key());
+        ReadResult result;
+        try {
+            result = loopReader.read(command, memtables, view.files(), isKnownWide);
+        } catch (WouldBlockException e) {
+            readFromDisk(command, memtables, isKnownWide, callback);
+            return;
+        } catch (DamagedBlockException e) {
+            failRead(e, callback);
+            return;
+        }
+        loopReader.fillCache(cache, command.key());
+        callback.onResult(result);
+    }
+
+    private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
+        var snapshots = new ArrayList<RowChunks>(view.memtables().size());
+        for (Memtable memtable : view.memtables()) {
+            MemtablePartition partition = memtable.find(key);
+            if (partition != null) {
+                snapshots.add(partition.openSnapshot());
+            }
+        }
+        return snapshots;
+    }
+
+    private void readFromDisk(
+            ReadCommand command, List<RowChunks> memtables, boolean isKnownWide, ReadCallback callback) {
+        if (pendingDiskReadCount >= MAX_PENDING_DISK_READ_COUNT) {
+            callback.onFailure(new StorageException(
+                    StorageException.Reason.OVERLOADED, pendingDiskReadCount + " reads are waiting for the disk"));
+            return;
+        }
+        diskReadCount++;
+        pendingDiskReadCount++;
+        View view = catalog.pin();
+        Memtable activeMemtable = view.memtables().getLast();
+        int version = activeMemtable.getVersion(command.key());
+        PartitionReader reader =
+                idleDiskReaders.isEmpty() ? new PartitionReader(true, maxCachedPartitionBytes) : idleDiskReaders.pop();
+        var read = tasks.runNow(WorkClass.READ, () -> reader.read(command, memtables, view.files(), isKnownWide));
+        tasks.getLoop().requireSuccess(read.handle((result, failure) -> {
+            boolean isUnchanged = catalog.isCurrent(view) && activeMemtable.getVersion(command.key()) == version;
+            if (failure == null && isUnchanged) {
+                reader.fillCache(cache, command.key());
+            }
+            releaseDiskReader(reader, view);
+            if (failure == null) {
+                callback.onResult(result);
+            } else if (Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
+                failRead(damagedBlock, callback);
+            } else {
+                throw new IllegalStateException("reading " + command.key() + " failed", failure);
+            }
+            return result;
+        }));
+    }
+
+    private void releaseDiskReader(PartitionReader reader, View view) {
+        pendingDiskReadCount--;
+        blockCount += reader.takeBlockCount();
+        catalog.unpin(view);
+        if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
+            idleDiskReaders.push(reader);
+        }
+    }
+
+    private void failRead(DamagedBlockException damagedBlock, ReadCallback callback) {
+        damage.reportBlock(damagedBlock);
+        callback.onFailure(DamageTracker.describeFailure(damagedBlock));
+    }
+
+    public PartitionCache getCache() {
+        return cache;
+    }
+
+    public long getReadCount() {
+        return readCount;
+    }
+
+    public long getCacheHitCount() {
+        return cacheHitCount;
+    }
+
+    public long getDiskReadCount() {
+        return diskReadCount;
+    }
+
+    public long getBlockCount() {
+        blockCount += loopReader.takeBlockCount();
+        return blockCount;
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tutti.storage.read;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.StorageException;
+import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.View;
+import dev.tutti.storage.file.DamagedBlockException;
+import dev.tutti.storage.file.FileScan;
+import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.MergedPartitions;
+import dev.tutti.storage.rows.PartitionIterator;
+import dev.tutti.storage.rows.RowFilter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link PartitionScanner} over a pinned view. */
+final class ViewScanner implements PartitionScanner {
+    private final KeySelection selection;
+    private final List<FileScan> fileScans;
+    private final MergedPartitions partitions;
+    private final RowFilter stampFilter = new RowFilter();
+    private final Predicate<AtomCursor> hasSelectedStamp;
+    private final Consumer<DamagedBlockException> damageHandler;
+    private final LongConsumer closeHandler;
+    private @Nullable StorageException failure;
+    private @Nullable PartitionKey key;
+
+    /** Null once the partition is exhausted. */
+    private @Nullable RowCursor row;
+
+    private boolean isBeforeFirstRow;
+    private boolean isClosed;
+
+    /**
+     * @param refusal if not null, what every move throws
+     * @param closeHandler receives the number of blocks read
+     */
+    ViewScanner(
+            View view,
+            KeySelection selection,
+            @Nullable StorageException refusal,
+            Consumer<DamagedBlockException> damageHandler,
+            LongConsumer closeHandler) {
+        this.selection = selection;
+        this.damageHandler = damageHandler;
+        this.closeHandler = closeHandler;
+        failure = refusal;
+        hasSelectedStamp = atom -> selection.includesStamp(atom.stamp());
+        fileScans = FileScan.openAll(view.files(), selection);
+        var sources = new ArrayList<PartitionIterator>(fileScans);
+        view.memtables().forEach(memtable -> sources.add(memtable.scan(selection)));
+        partitions = new MergedPartitions(sources);
+    }
+
+    @Override
+    public boolean nextPartition() throws StorageException {
+        checkUsable();
+        try {
+            do {
+                key = partitions.nextPartition();
+                row = key == null ? null : findSelectedRow();
+            } while (key != null && row == null);
+        } catch (DamagedBlockException e) {
+            throw recordDamage(e);
+        }
+        isBeforeFirstRow = true;
+        return key != null;
+    }
+
+    @Override
+    public boolean nextRow() throws StorageException {
+        checkUsable();
+        try {
+            if (row != null && !isBeforeFirstRow) {
+                row = findSelectedRow();
+            }
+        } catch (DamagedBlockException e) {
+            throw recordDamage(e);
+        }
+        isBeforeFirstRow = false;
+        return row != null;
+    }
+
+    private @Nullable RowCursor findSelectedRow() {
+        while (partitions.nextRow()) {
+            RowCursor selected = selection.includesAllStamps()
+                    ? partitions.getRow()
+                    : stampFilter.filterRow(partitions.getRow(), hasSelectedStamp);
+            if (selected != null) {
+                return selected;
+            }
+        }
+        return null;
+    }
+
+    private void checkUsable() throws StorageException {
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    private StorageException recordDamage(DamagedBlockException damage) {
+        damageHandler.accept(damage);
+        failure = DamageTracker.describeFailure(damage);
+        return failure;
+    }
+
+    @Override
+    public PartitionKey getPartitionKey() {
+        return Objects.requireNonNull(key, "scanner is not on a partition");
+    }
+
+    @Override
+    public RowCursor getRow() {
+        return Objects.requireNonNull(row, "scanner is not on a row");
+    }
+
+    @Override
+    public long getReadBytes() {
+        long readBytes = 0;
+        for (int index = 0; index < fileScans.size(); index++) {
+            readBytes += fileScans.get(index).getReadBytes();
+        }
+        return readBytes;
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            failure = new StorageException(StorageException.Reason.CLOSED, "the scanner is closed");
+            closeHandler.accept(
+                    fileScans.stream().mapToLong(FileScan::getBlockCount).sum());
+        }
+    }
+}

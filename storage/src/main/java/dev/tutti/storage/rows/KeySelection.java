@@ -1,0 +1,92 @@
+package dev.tutti.storage.rows;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.ScanRequest;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions and stamps that a scan covers. Immutable. */
+public final class KeySelection {
+    private static final PartitionKey BEFORE_ALL = new PartitionKey(-1, Long.MIN_VALUE, Bytes.EMPTY);
+
+    private final int @Nullable [] tableIds;
+    private final BitSet ranges;
+    private final int rangeCount;
+    private final long minStampExclusive;
+    private final PartitionKey afterKey;
+
+    public KeySelection(ScanRequest request, int rangeCount) {
+        Collection<Integer> tables = request.tableIds();
+        tableIds = tables == null
+                ? null
+                : tables.stream()
+                        .mapToInt(Integer::intValue)
+                        .sorted()
+                        .distinct()
+                        .toArray();
+        ranges = request.ranges().get(0, rangeCount);
+        this.rangeCount = rangeCount;
+        minStampExclusive = request.minStampExclusive();
+        afterKey = request.afterKey() == null ? BEFORE_ALL : request.afterKey();
+    }
+
+    /** Selects every atom of the tables, or of all tables if tableIds is null. */
+    public static KeySelection selectTables(@Nullable Collection<Integer> tableIds, int rangeCount) {
+        return new KeySelection(
+                new ScanRequest(tableIds, createAllRanges(rangeCount), ScanRequest.ALL_STAMPS, null), rangeCount);
+    }
+
+    public static BitSet createAllRanges(int rangeCount) {
+        var ranges = new BitSet(rangeCount);
+        ranges.set(0, rangeCount);
+        return ranges;
+    }
+
+    /** The caller must not modify the result. */
+    public BitSet getRanges() {
+        return ranges;
+    }
+
+    /** Returns whether data whose greatest stamp is maxStamp may hold a selected atom. */
+    public boolean includesStamp(long maxStamp) {
+        return maxStamp > minStampExclusive || includesAllStamps();
+    }
+
+    public boolean includesAllStamps() {
+        return minStampExclusive == ScanRequest.ALL_STAMPS;
+    }
+
+    public boolean includesTable(int tableId) {
+        return tableIds == null || Arrays.binarySearch(tableIds, tableId) >= 0;
+    }
+
+    public boolean includes(PartitionKey key) {
+        return includesTable(key.tableId())
+                && ranges.get(Tokens.getRange(key.token(), rangeCount))
+                && key.compareTo(afterKey) > 0;
+    }
+
+    /** Returns the least selected table and token at or above the given ones, with empty key bytes; or null. */
+    public @Nullable PartitionKey findCeiling(int tableId, long token) {
+        if (tableId < afterKey.tableId() || (tableId == afterKey.tableId() && token < afterKey.token())) {
+            return findCeiling(afterKey.tableId(), afterKey.token());
+        }
+        int range = ranges.nextSetBit(Tokens.getRange(token, rangeCount));
+        if (range >= 0 && includesTable(tableId)) {
+            return new PartitionKey(tableId, Math.max(token, Tokens.getFirstToken(range, rangeCount)), Bytes.EMPTY);
+        }
+        if (ranges.isEmpty() || tableId == Integer.MAX_VALUE) {
+            return null;
+        }
+        if (tableIds == null) {
+            return findCeiling(tableId + 1, Long.MIN_VALUE);
+        }
+        int index = Arrays.binarySearch(tableIds, tableId + 1);
+        int nextIndex = index >= 0 ? index : -index - 1;
+        return nextIndex == tableIds.length ? null : findCeiling(tableIds[nextIndex], Long.MIN_VALUE);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tutti.storage.rows;
+
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowMerger;
+import java.util.Arrays;
+
+/** Merges iterators over one partition. A row that only one source has is not copied. Reusable; not thread-safe. */
+public final class MergedRows implements RowIterator {
+    private static final int INITIAL_CAPACITY = 8;
+
+    private final RowMerger merger = new RowMerger();
+    private final RowListWriter[] buffers = {new RowListWriter(), new RowListWriter()};
+    private final RowCursor mergedRow = new RowCursor();
+    private RowIterator[] sources = new RowIterator[INITIAL_CAPACITY];
+    private RowCursor[] sourceRows = new RowCursor[INITIAL_CAPACITY];
+    private int sourceCount;
+
+    /** The sources below this index supplied the current row, or have not been moved yet. */
+    private int consumedCount;
+
+    private int direction;
+    private RowCursor row = mergedRow;
+
+    /** Starts a merge; add all sources before the first row. */
+    public void begin(boolean isReversed) {
+        direction = isReversed ? -1 : 1;
+        Arrays.fill(sources, null);
+        Arrays.fill(sourceRows, null);
+        sourceCount = 0;
+        consumedCount = 0;
+    }
+
+    public void addSource(RowIterator source) {
+        if (sourceCount == sources.length) {
+            sources = Arrays.copyOf(sources, 2 * sourceCount);
+            sourceRows = Arrays.copyOf(sourceRows, 2 * sourceCount);
+        }
+        sources[sourceCount++] = source;
+        consumedCount = sourceCount;
+    }
+
+    @Override
+    public boolean nextRow() {
+        for (int index = consumedCount - 1; index >= 0; index--) {
+            if (sources[index].nextRow()) {
+                sourceRows[index] = sources[index].getRow();
+            } else {
+                swapSources(index, --sourceCount);
+            }
+        }
+        consumedCount = Math.min(1, sourceCount);
+        for (int index = 1; index < sourceCount; index++) {
+            int order = direction * sourceRows[index].compareKey(sourceRows[0]);
+            if (order < 0) {
+                consumedCount = 0;
+            }
+            if (order <= 0) {
+                swapSources(index, consumedCount++);
+            }
+        }
+        if (sourceCount == 0) {
+            return false;
+        }
+        row = sourceRows[0];
+        for (int index = 1; index < consumedCount; index++) {
+            RowListWriter buffer = buffers[index & 1];
+            buffer.output().clear();
+            merger.mergeRow(row, sourceRows[index], buffer);
+            row = mergedRow.reset(buffer.output().array(), 0, buffer.output().length());
+            row.next();
+        }
+        return true;
+    }
+
+    private void swapSources(int first, int second) {
+        RowIterator source = sources[first];
+        sources[first] = sources[second];
+        sources[second] = source;
+        RowCursor sourceRow = sourceRows[first];
+        sourceRows[first] = sourceRows[second];
+        sourceRows[second] = sourceRow;
+    }
+
+    @Override
+    public RowCursor getRow() {
+        return row;
+    }
+}
