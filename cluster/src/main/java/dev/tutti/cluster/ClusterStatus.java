@@ -1,6 +1,11 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 
@@ -21,7 +26,7 @@ public record ClusterStatus(
         List<Member> members) {
 
     /**
-     * @param ownership the fraction of the ring of which the node holds a copy, at the highest replication factor
+     * @param ownership the fraction of the ring of which the node holds a copy, in the keyspace where it is largest
      * @param unfilledRangeCount the number of (keyspace, range) pairs that the node has yet to fill
      */
     public record Member(
@@ -34,4 +39,40 @@ public record ClusterStatus(
             boolean isAcceptor,
             double ownership,
             int unfilledRangeCount) {}
+
+    static ClusterStatus collect(ClusterService cluster, boolean isAcceptorFenced) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        int nodeIdLimit = metadata.getSnapshot().topology().nextNodeId();
+        var maxOwnedCounts = new int[nodeIdLimit];
+        var unfilledCounts = new int[nodeIdLimit];
+        for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+            var ownedCounts = new int[nodeIdLimit];
+            for (RangeTable.Run<ReplicaSet> run : keyspace.replicaSets().getRuns()) {
+                Arrays.stream(run.value().current()).forEach(nodeId -> ownedCounts[nodeId] += run.length());
+                Arrays.stream(run.value().unfilled()).forEach(nodeId -> unfilledCounts[nodeId] += run.length());
+            }
+            Arrays.setAll(maxOwnedCounts, nodeId -> Math.max(maxOwnedCounts[nodeId], ownedCounts[nodeId]));
+        }
+        List<Member> members = metadata.getNodes().stream()
+                .map(node -> new Member(
+                        node.id(),
+                        node.hostId(),
+                        node.address(),
+                        node.rack(),
+                        node.state(),
+                        cluster.getNodeStatus(node.id()),
+                        metadata.getAcceptorIds().contains(node.id()),
+                        (double) maxOwnedCounts[node.id()] / metadata.getRangeCount(),
+                        unfilledCounts[node.id()]))
+                .toList();
+        return new ClusterStatus(
+                metadata.getIdentity().name(),
+                metadata.getIdentity().id(),
+                metadata.getEpoch(),
+                cluster.getLocalNodeId(),
+                cluster.isClockTrusted(),
+                isAcceptorFenced,
+                metadata.countRanges(ReplicaSet::isMoving),
+                members);
+    }
 }

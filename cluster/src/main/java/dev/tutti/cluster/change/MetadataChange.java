@@ -27,6 +27,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @Type(RingChange.RemoveNode.class),
     @Type(RingChange.CancelMove.class),
     @Type(RingChange.ReportFilled.class),
-    @Type(RingChange.ReplaceAcceptor.class)
+    @Type(RingChange.RefreshAcceptors.class)
 })
 public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange {}

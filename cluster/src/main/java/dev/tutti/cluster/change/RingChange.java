@@ -28,6 +28,6 @@ public sealed interface RingChange extends MetadataChange {
     /** Reports completed fill tasks. Entries with an obsolete version are ignored. Send many ranges at once. */
     record ReportFilled(int nodeId, List<FilledRange> ranges) implements RingChange {}
 
-    /** Moves the acceptor duty from a node that is down to another one. */
-    record ReplaceAcceptor(int oldNodeId, int newNodeId) implements RingChange {}
+    /** Does nothing but start an epoch, each of which replaces the acceptors that are down. */
+    record RefreshAcceptors() implements RingChange {}
 }

@@ -59,6 +59,11 @@ public final class ClusterMetadata {
         return getById(nodesById, nodeId);
     }
 
+    /** Returns true for a former member, and false for a present one or one of a later epoch. */
+    public boolean isNodeRemoved(int nodeId) {
+        return nodeId < nodesById.length && getNode(nodeId) == null;
+    }
+
     public @Nullable NodeInfo getNodeByAddress(String address) {
         return findFirst(getNodes(), node -> node.address().equals(address));
     }

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 
 /** An immutable value per range. Adjacent equal values share one object and are serialized once. */
 public final class RangeTable<T> {
@@ -44,6 +46,19 @@ public final class RangeTable<T> {
 
     public int getRangeCount() {
         return values.size();
+    }
+
+    /** Returns one value per run. */
+    public Stream<T> streamValues() {
+        return runs.stream().map(Run::value);
+    }
+
+    /** Applies function once per run. */
+    public <R> RangeTable<R> map(Function<T, R> function) {
+        var mapped = new RangeTable<>(runs.stream()
+                .map(run -> new Run<>(run.length(), function.apply(run.value())))
+                .toList());
+        return generate(getRangeCount(), mapped::get);
     }
 
     @JsonValue

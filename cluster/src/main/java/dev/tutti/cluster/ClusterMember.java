@@ -1,0 +1,208 @@
+package dev.tutti.cluster;
+
+import dev.tutti.cluster.admission.AdmissionService;
+import dev.tutti.cluster.admission.Bootstrap;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.gossip.ClockMonitor;
+import dev.tutti.cluster.gossip.Gossiper;
+import dev.tutti.cluster.gossip.StatusBoard;
+import dev.tutti.cluster.log.EpochBroadcaster;
+import dev.tutti.cluster.log.EpochFetcher;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.paxos.Acceptor;
+import dev.tutti.cluster.paxos.AcceptorMaintenance;
+import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Wires the metadata log, Paxos and gossip together on the control loop, and lets other threads use them. */
+public final class ClusterMember implements ClusterService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMember.class);
+
+    private final MemberContext context;
+    private final StartKind startKind;
+    private final StatusBoard board = new StatusBoard();
+    private final ClockMonitor clockMonitor;
+    private final EpochFetcher fetcher;
+    private final EpochBroadcaster broadcaster;
+    private final Gossiper gossiper;
+    private final Acceptor acceptor;
+    private final Proposer proposer;
+    private final AcceptorMaintenance maintenance;
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    /** This node in the last epoch that contained it. */
+    private NodeInfo localNode;
+
+    private ClusterMember(EventLoop loop, Rpc rpc, ClusterSettings settings, Bootstrap.Result bootstrap) {
+        localNode = bootstrap.localNode();
+        startKind = bootstrap.startKind();
+        context = new MemberContext(
+                loop,
+                rpc,
+                bootstrap.log(),
+                localNode.id(),
+                settings.probeInterval().toNanos());
+        clockMonitor = new ClockMonitor(loop.getClock(), settings.maxClockOffset());
+        fetcher = new EpochFetcher(context);
+        broadcaster = new EpochBroadcaster(context, fetcher, board::isAlive);
+        gossiper = new Gossiper(context, fetcher, board, clockMonitor, this::handleForeignCluster);
+        acceptor = new Acceptor(
+                context, fetcher, bootstrap.voteFile(), bootstrap.storedVote(), bootstrap.isNewDisk(), board::isAlive);
+        proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted);
+        maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
+    }
+
+    /**
+     * Founds, joins or rejoins a cluster, keeping its files in directory. Call it on the control loop. A node without
+     * metadata waits for its seeds indefinitely. Fails with {@link MembershipException} if it may not be a member.
+     */
+    public static CompletableFuture<ClusterService> start(
+            EventLoop controlLoop,
+            Rpc rpc,
+            FileSystem fileSystem,
+            Path directory,
+            ClusterSettings settings,
+            int shardCount) {
+        return new Bootstrap(controlLoop, rpc, fileSystem, directory, settings, shardCount)
+                .run()
+                .thenCompose(bootstrap -> new ClusterMember(controlLoop, rpc, settings, bootstrap).startProtocols());
+    }
+
+    private CompletableFuture<ClusterService> startProtocols() {
+        AdmissionService.register(context, proposer);
+        context.log().addListener(this::handleMetadata);
+        board.addListener((nodeId, status) -> {
+            LOGGER.debug("node {} is {}", nodeId, status);
+            maintenance.scheduleCheck();
+        });
+        return gossiper.start().thenApply(_ -> {
+            if (termination.isDone()) {
+                termination.join();
+                throw Bootstrap.createExclusion(getMetadata());
+            }
+            LOGGER.info(
+                    "{} as node {} at epoch {}",
+                    startKind,
+                    localNode.id(),
+                    getMetadata().getEpoch());
+            return this;
+        });
+    }
+
+    private void handleMetadata(ClusterMetadata metadata) {
+        NodeInfo node = metadata.getNode(localNode.id());
+        if (node != null && node.diskId() == localNode.diskId() && node.state() != NodeState.REMOVING) {
+            localNode = node;
+            maintenance.scheduleCheck();
+        } else if (node == null && hasLeftVoluntarily()) {
+            LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
+            termination.complete(null);
+        } else {
+            termination.completeExceptionally(Bootstrap.createExclusion(metadata));
+        }
+    }
+
+    /** A node without ranges leaves in the epoch that decommissions it, and so is never seen as LEAVING. */
+    private boolean hasLeftVoluntarily() {
+        List<MetadataChange> requests =
+                List.of(new RingChange.Decommission(localNode.id()), new RingChange.CancelMove(localNode.id()));
+        return localNode.state() == NodeState.LEAVING || context.log().hasRecentChange(requests::contains);
+    }
+
+    /** A first seed that lost its disk and listed no live peer has founded a second, younger cluster. */
+    private void handleForeignCluster(String senderAddress, long foreignFoundingMicros) {
+        ClusterMetadata metadata = getMetadata();
+        boolean isYounger = metadata.getIdentity().foundingMicros() > foreignFoundingMicros;
+        if (localNode.incarnationEpoch() == 1
+                && (isYounger || metadata.getNodes().size() == 1)) {
+            termination.completeExceptionally(new MembershipException("this node founded a new cluster, but "
+                    + senderAddress + " belongs to an existing one with a member at this address; empty the data "
+                    + "directory and start with --replace and --seeds " + senderAddress));
+        }
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+        return context.getMetadata();
+    }
+
+    @Override
+    public int getLocalNodeId() {
+        return context.localNodeId();
+    }
+
+    @Override
+    public StartKind getStartKind() {
+        return startKind;
+    }
+
+    @Override
+    public void addMetadataListener(Consumer<ClusterMetadata> listener) {
+        context.log().addListener(listener);
+    }
+
+    @Override
+    public void addStatusListener(StatusListener listener) {
+        board.addListener(listener);
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
+        return Futures.callOn(
+                context.loop(),
+                () -> proposer.propose(change)
+                        .thenCompose(metadata -> proposer.waitForBroadcast().thenApply(_ -> metadata)));
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress) {
+        return Futures.callOn(context.loop(), () -> fetcher.fetchEpoch(epoch, sourceAddress));
+    }
+
+    @Override
+    public CompletableFuture<Void> waitUntilMajoritiesAdopt(int keyspaceId, long epoch) {
+        return broadcaster.waitUntilMajoritiesAdopt(keyspaceId, epoch);
+    }
+
+    @Override
+    public NodeStatus getNodeStatus(int nodeId) {
+        return board.getStatus(nodeId);
+    }
+
+    @Override
+    public void setLocalStatus(NodeStatus status) {
+        context.loop().execute(() -> gossiper.announceStatus(status));
+    }
+
+    @Override
+    public boolean isClockTrusted() {
+        return clockMonitor.isTrusted();
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        return CompletableFuture.supplyAsync(() -> ClusterStatus.collect(this, acceptor.isFenced()), context.loop());
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> recoverMetadata() {
+        return Futures.callOn(context.loop(), maintenance::forceNewAcceptors);
+    }
+
+    @Override
+    public CompletableFuture<Void> getTermination() {
+        return termination.copy();
+    }
+}

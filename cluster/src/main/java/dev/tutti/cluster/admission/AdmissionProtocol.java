@@ -1,0 +1,44 @@
+package dev.tutti.cluster.admission;
+
+import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between a node without metadata and its seeds. */
+final class AdmissionProtocol {
+    /** Exceeds the batching delay plus the proposer's timeout. */
+    static final double ADMISSION_TIMEOUT_INTERVALS = 15;
+
+    /** @param formerClusterId set if the disk was admitted once and has lost its metadata; it cannot join anew */
+    record AdmissionRequest(
+            String clusterName,
+            String dataCenter,
+            Candidate candidate,
+            @Nullable String replacedAddress,
+            @Nullable UUID formerClusterId) {}
+
+    enum Verdict {
+        ADMITTED,
+        /** The seed belongs to no cluster and never has. */
+        EMPTY,
+        RETRY,
+        REFUSED
+    }
+
+    /** @param snapshot encoded metadata in which the candidate is a member, if ADMITTED */
+    record AdmissionResponse(Verdict verdict, String reason, byte @Nullable [] snapshot) {
+        static AdmissionResponse of(Verdict verdict, String reason) {
+            return new AdmissionResponse(verdict, reason, null);
+        }
+    }
+
+    static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT =
+            new RpcMethod<>("cluster.admit", AdmissionRequest.class, AdmissionResponse.class);
+
+    /** Asks whether the process at an address has this disk id. */
+    static final RpcMethod<Long, Boolean> CONFIRM_DISK =
+            new RpcMethod<>("cluster.confirmDisk", Long.class, Boolean.class);
+
+    private AdmissionProtocol() {}
+}

@@ -1,0 +1,109 @@
+package dev.tutti.cluster.admission;
+
+import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
+import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
+import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import java.util.concurrent.CompletableFuture;
+
+/** A member's side of joining: proposes candidates, many per epoch. Confined to the control loop. */
+public final class AdmissionService {
+    private static final double MIN_BATCH_INTERVALS = 0.1;
+    /** Every member replans the ring in each epoch, so a larger cluster collects candidates for longer. */
+    private static final double BATCH_INTERVALS_PER_MEMBER = 0.02;
+
+    private static final double MAX_BATCH_INTERVALS = 3;
+    private static final double CONFIRMATION_TIMEOUT_INTERVALS = 2;
+
+    private final MemberContext context;
+    private final Proposer proposer;
+    private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
+
+    private AdmissionService(MemberContext context, Proposer proposer) {
+        this.context = context;
+        this.proposer = proposer;
+    }
+
+    public static void register(MemberContext context, Proposer proposer) {
+        var service = new AdmissionService(context, proposer);
+        context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
+    }
+
+    private CompletableFuture<AdmissionResponse> handleRequest(AdmissionRequest request) {
+        ClusterMetadata metadata = context.getMetadata();
+        ClusterIdentity identity = metadata.getIdentity();
+        if (!identity.name().equals(request.clusterName())
+                || !identity.dataCenter().equals(request.dataCenter())) {
+            return refuse("it belongs to clusterName=" + identity.name() + " in dataCenter=" + identity.dataCenter()
+                    + ", not to clusterName=" + request.clusterName() + " in dataCenter=" + request.dataCenter());
+        }
+        if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {
+            return CompletableFuture.completedFuture(createAdmission());
+        }
+        if (request.formerClusterId() != null) {
+            return refuse("this data directory is no longer a member's; empty it to join as a new node");
+        }
+        if (request.replacedAddress() == null) {
+            return propose(waitForBatch(), new RingChange.Join(request.candidate()));
+        }
+        NodeInfo replaced = metadata.getNodeByAddress(request.replacedAddress());
+        if (replaced == null) {
+            return refuse("no member has address=" + request.replacedAddress() + "; start without --replace to join");
+        }
+        return propose(
+                confirmCandidate(request.candidate()), new RingChange.Replace(replaced.diskId(), request.candidate()));
+    }
+
+    private CompletableFuture<Void> waitForBatch() {
+        if (batchDelay.isDone()) {
+            double intervals = BATCH_INTERVALS_PER_MEMBER
+                    * context.getMetadata().getNodes().size();
+            batchDelay = context.loop()
+                    .delay(context.toNanos(Math.clamp(intervals, MIN_BATCH_INTERVALS, MAX_BATCH_INTERVALS)));
+        }
+        return batchDelay;
+    }
+
+    /** Keeps the delayed request of a process that has since been replaced from evicting its successor. */
+    private CompletableFuture<Void> confirmCandidate(Candidate candidate) {
+        return context.rpc()
+                .call(
+                        Endpoint.ofControl(candidate.address()),
+                        AdmissionProtocol.CONFIRM_DISK,
+                        candidate.diskId(),
+                        context.toNanos(CONFIRMATION_TIMEOUT_INTERVALS))
+                .thenCompose(isConfirmed -> isConfirmed
+                        ? CompletableFuture.completedFuture(null)
+                        : MemberContext.refuse("another process has address=" + candidate.address()));
+    }
+
+    private CompletableFuture<AdmissionResponse> propose(CompletableFuture<Void> precondition, RingChange change) {
+        return precondition
+                .thenCompose(_ -> proposer.propose(change))
+                .handle((_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
+    }
+
+    private AdmissionResponse createAdmission() {
+        return new AdmissionResponse(Verdict.ADMITTED, "", context.log().getEncodedHead());
+    }
+
+    private static AdmissionResponse explainFailure(Throwable failure) {
+        boolean isFinal = failure instanceof ChangeFailedException rejection
+                && rejection.getReason() != ChangeFailedException.Reason.UNAVAILABLE
+                && rejection.getReason() != ChangeFailedException.Reason.OUTCOME_UNKNOWN;
+        return AdmissionResponse.of(isFinal ? Verdict.REFUSED : Verdict.RETRY, String.valueOf(failure.getMessage()));
+    }
+
+    private static CompletableFuture<AdmissionResponse> refuse(String reason) {
+        return CompletableFuture.completedFuture(AdmissionResponse.of(Verdict.REFUSED, reason));
+    }
+}

@@ -1,0 +1,127 @@
+package dev.tutti.cluster.admission;
+
+import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.MembershipException;
+import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
+import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
+import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains the first metadata of a node that has none: asks the seeds in turn, until one admits or refuses it, or until
+ * it may found the cluster. Confined to the control loop.
+ */
+final class SeedClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SeedClient.class);
+    private static final double MIN_RETRY_INTERVALS = 0.1;
+    private static final double MAX_RETRY_INTERVALS = 2;
+    private static final double RETRY_GROWTH = 1.3;
+
+    private final EventLoop loop;
+    private final Rpc rpc;
+    private final ClusterSettings settings;
+    private final AdmissionRequest request;
+    private final List<String> otherSeeds;
+    private final CompletableFuture<byte[]> result = new CompletableFuture<>();
+    private final Map<String, String> loggedReasons = new HashMap<>();
+    private double retryIntervals = MIN_RETRY_INTERVALS;
+
+    SeedClient(EventLoop loop, Rpc rpc, ClusterSettings settings, Candidate candidate, @Nullable UUID formerClusterId) {
+        this.loop = loop;
+        this.rpc = rpc;
+        this.settings = settings;
+        request = new AdmissionRequest(
+                settings.clusterName(), settings.dataCenter(), candidate, settings.replacedAddress(), formerClusterId);
+        otherSeeds = new ArrayList<>(settings.seeds());
+        otherSeeds.removeIf(candidate.address()::equals);
+        Collections.shuffle(otherSeeds, loop.getRandom());
+    }
+
+    /** Returns an encoded snapshot, or fails with {@link MembershipException}. Keeps trying while seeds are absent. */
+    CompletableFuture<byte[]> obtainSnapshot() {
+        if (otherSeeds.isEmpty() && !isNewNode()) {
+            return CompletableFuture.failedFuture(new MembershipException(
+                    "the node has no metadata and must get it from a member; name another node in --seeds"));
+        }
+        var ownAnswer = AdmissionResponse.of(isNewNode() ? Verdict.EMPTY : Verdict.RETRY, "it is not a member yet");
+        rpc.register(AdmissionProtocol.ADMIT, (_, _) -> CompletableFuture.completedFuture(ownAnswer));
+        rpc.register(
+                AdmissionProtocol.CONFIRM_DISK,
+                (_, diskId) -> CompletableFuture.completedFuture(
+                        diskId == request.candidate().diskId()));
+        askSeed(0, true);
+        return result;
+    }
+
+    private boolean isNewNode() {
+        return request.replacedAddress() == null && request.formerClusterId() == null;
+    }
+
+    private void askSeed(int seedIndex, boolean areAllEmpty) {
+        if (seedIndex == otherSeeds.size()) {
+            endPass(areAllEmpty);
+            return;
+        }
+        String seed = otherSeeds.get(seedIndex);
+        long timeoutNanos = toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
+        loop.requireSuccess(rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
+                .exceptionally(failure -> AdmissionResponse.of(
+                        Verdict.RETRY, String.valueOf(Futures.unwrap(failure).getMessage())))
+                .thenAccept(response -> {
+                    if (response.snapshot() != null) {
+                        result.complete(response.snapshot());
+                    } else if (response.verdict() == Verdict.REFUSED) {
+                        result.completeExceptionally(
+                                new MembershipException("seed " + seed + " refused this node: " + response.reason()));
+                    } else {
+                        if (!response.reason().equals(loggedReasons.put(seed, response.reason()))) {
+                            LOGGER.info("waiting for seed {}: {}", seed, response.reason());
+                        }
+                        askSeed(seedIndex + 1, areAllEmpty && response.verdict() == Verdict.EMPTY);
+                    }
+                }));
+    }
+
+    private void endPass(boolean areAllEmpty) {
+        boolean isFirstSeed = settings.seeds().isEmpty()
+                || settings.seeds().getFirst().equals(request.candidate().address());
+        if (areAllEmpty && isFirstSeed && isNewNode()) {
+            result.complete(foundCluster());
+        } else {
+            loop.schedule(toNanos(retryIntervals * loop.getRandom().nextDouble(0.5, 1)), () -> askSeed(0, true));
+            retryIntervals = Math.min(MAX_RETRY_INTERVALS, retryIntervals * RETRY_GROWTH);
+        }
+    }
+
+    private byte[] foundCluster() {
+        var identity = new ClusterIdentity(
+                new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
+                settings.clusterName(),
+                settings.dataCenter(),
+                settings.rangeCount(),
+                settings.minGraceSeconds(),
+                loop.getClock().getWallMicros());
+        return Cbor.encode(MetadataEditor.found(identity, request.candidate()).getSnapshot());
+    }
+
+    private long toNanos(double intervalCount) {
+        return (long) (intervalCount * settings.probeInterval().toNanos());
+    }
+}

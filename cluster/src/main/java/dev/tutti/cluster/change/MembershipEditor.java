@@ -1,0 +1,199 @@
+package dev.tutti.cluster.change;
+
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNAVAILABLE;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNSAFE;
+import static dev.tutti.cluster.change.Draft.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.cluster.change.RingChange.FilledRange;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** Applies ring changes to a draft's members and fill reports. {@link RingReconciler} derives the placement. */
+final class MembershipEditor {
+    private final Draft draft;
+
+    MembershipEditor(Draft draft) {
+        this.draft = draft;
+    }
+
+    void apply(RingChange change) {
+        switch (change) {
+            case RingChange.Join(var candidate) -> joinNode(candidate);
+            case RingChange.Replace(var replacedDiskId, var candidate) -> replaceNode(replacedDiskId, candidate);
+            case RingChange.Decommission(var nodeId) -> decommissionNode(requireNode(nodeId));
+            case RingChange.RemoveNode(var nodeId) -> removeNode(requireNode(nodeId));
+            case RingChange.CancelMove(var nodeId) -> cancelMove(requireNode(nodeId));
+            case RingChange.ReportFilled(var nodeId, var ranges) -> recordFills(nodeId, ranges);
+            case RingChange.RefreshAcceptors _ -> {}
+        }
+    }
+
+    private void joinNode(Candidate candidate) {
+        if (!isAdmitted(candidate)) {
+            requireUnusedAddress(candidate.address());
+            int id = draft.nextNodeId++;
+            UUID hostId = UUID.nameUUIDFromBytes((draft.identity.id() + "/node/" + id).getBytes(UTF_8));
+            admit(candidate, id, hostId, NodeState.JOINING, false);
+        }
+    }
+
+    private void replaceNode(long replacedDiskId, Candidate candidate) {
+        if (isAdmitted(candidate)) {
+            return;
+        }
+        NodeInfo old = findNode(node -> node.diskId() == replacedDiskId)
+                .orElseThrow(() -> new ChangeFailedException(UNAVAILABLE, "the member to replace has just changed"));
+        requireNotRemoving(old);
+        require(
+                old.rack().equals(candidate.rack()),
+                INVALID,
+                "rack=" + candidate.rack() + " differs from rack=" + old.rack() + " of " + describe(old));
+        if (!old.address().equals(candidate.address())) {
+            requireUnusedAddress(candidate.address());
+            require(draft.isDown(old), UNAVAILABLE, describe(old) + " must be down before it is replaced");
+        }
+        admit(candidate, old.id(), old.hostId(), old.state(), true);
+        // The new versions fence the old process and every coordinator that still counts it as a replica.
+        draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+                .map(replicas ->
+                        replicas.isMember(old.id()) ? replicas.withReplaced(old.id(), draft.epoch) : replicas)));
+    }
+
+    private void admit(Candidate candidate, int id, UUID hostId, NodeState state, boolean isReplacement) {
+        draft.nodes.put(
+                id,
+                new NodeInfo(
+                        id,
+                        hostId,
+                        candidate.address(),
+                        candidate.rack(),
+                        candidate.shardCount(),
+                        state,
+                        candidate.diskId(),
+                        draft.epoch,
+                        isReplacement));
+    }
+
+    private void decommissionNode(NodeInfo node) {
+        requireNotRemoving(node);
+        require(!draft.isDown(node), INVALID, describe(node) + " is down; start it, or use remove-node");
+        requireEnoughNodesWithout(node);
+        draft.nodes.put(node.id(), node.withState(NodeState.LEAVING));
+    }
+
+    private void removeNode(NodeInfo node) {
+        if (node.state() != NodeState.REMOVING) {
+            require(draft.isDown(node), INVALID, describe(node) + " is not down; use decommission");
+            requireEnoughNodesWithout(node);
+            draft.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace));
+            draft.nodes.put(node.id(), node.withState(NodeState.REMOVING));
+        }
+    }
+
+    private void cancelMove(NodeInfo node) {
+        requireNotRemoving(node);
+        require(node.state() != NodeState.NORMAL, INVALID, describe(node) + " is neither joining nor leaving");
+        if (node.state() == NodeState.JOINING) {
+            requireEnoughNodesWithout(node);
+        }
+        draft.nodes.put(
+                node.id(), node.withState(node.state() == NodeState.JOINING ? NodeState.LEAVING : NodeState.JOINING));
+    }
+
+    private void requireEnoughNodesWithout(NodeInfo departing) {
+        long remainingCount = draft.nodes.values().stream()
+                .filter(node -> node.id() != departing.id() && node.state().isPlaceable())
+                .count();
+        require(remainingCount > 0, UNSAFE, describe(departing) + " is the last node");
+        for (KeyspaceMetadata keyspace : draft.keyspaces.values()) {
+            int factor = keyspace.replication().factor();
+            boolean losesCopies = remainingCount < factor
+                    && keyspace.replicaSets().streamValues().anyMatch(set -> set.current().length > remainingCount);
+            require(
+                    !losesCopies,
+                    UNSAFE,
+                    "without " + describe(departing) + ", nodeCount=" + remainingCount + " is below replication factor "
+                            + factor + " of keyspace " + keyspace.name()
+                            + "; add a node, lower the factor, or use --replace");
+        }
+    }
+
+    private void requireSourcesWithout(NodeInfo removed, KeyspaceMetadata keyspace) {
+        for (ReplicaSet replicas : keyspace.replicaSets().streamValues().toList()) {
+            if (replicas.isCurrent(removed.id())) {
+                long liveCount = Arrays.stream(replicas.current())
+                        .mapToObj(this::requireNode)
+                        .filter(node -> node.state() != NodeState.REMOVING && !draft.isDown(node))
+                        .count();
+                require(
+                        liveCount >= replicas.getIntersectionCount(),
+                        UNSAFE,
+                        "removing " + describe(removed) + " could lose acknowledged writes of keyspace "
+                                + keyspace.name() + ": of replicas " + Arrays.toString(replicas.current())
+                                + ", liveCount=" + liveCount + " is below requiredCount="
+                                + replicas.getIntersectionCount() + "; start the other replicas, or use --replace");
+            }
+        }
+    }
+
+    private void recordFills(int nodeId, List<FilledRange> ranges) {
+        var filled = new HashSet<>(ranges);
+        draft.keyspaces.replaceAll((keyspaceId, keyspace) ->
+                keyspace.withReplicaSets(RangeTable.generate(draft.identity.rangeCount(), range -> {
+                    ReplicaSet replicas = keyspace.replicaSets().get(range);
+                    return replicas.isMoving()
+                                    && filled.contains(new FilledRange(keyspaceId, range, replicas.version()))
+                            ? replicas.withFilled(nodeId, draft.epoch)
+                            : replicas;
+                })));
+    }
+
+    private boolean isAdmitted(Candidate candidate) {
+        return findNode(node -> node.diskId() == candidate.diskId()).isPresent();
+    }
+
+    private void requireUnusedAddress(String address) {
+        findNode(node -> node.address().equals(address)).ifPresent(node -> {
+            throw node.state() == NodeState.REMOVING
+                    ? new ChangeFailedException(UNAVAILABLE, describe(node) + " is still being removed")
+                    : new ChangeFailedException(
+                            ALREADY_EXISTS,
+                            describe(node) + " is a member with another data directory; restore that directory, or "
+                                    + "start with --replace to take over its ranges");
+        });
+    }
+
+    private static void requireNotRemoving(NodeInfo node) {
+        require(node.state() != NodeState.REMOVING, INVALID, describe(node) + " is being removed, which is final");
+    }
+
+    private Optional<NodeInfo> findNode(Predicate<NodeInfo> predicate) {
+        return draft.nodes.values().stream().filter(predicate).findFirst();
+    }
+
+    private NodeInfo requireNode(int nodeId) {
+        NodeInfo node = draft.nodes.get(nodeId);
+        if (node == null) {
+            throw new ChangeFailedException(NOT_FOUND, "nodeId=" + nodeId + " is not a member");
+        }
+        return node;
+    }
+
+    private static String describe(NodeInfo node) {
+        return "node " + node.id() + " at " + node.address();
+    }
+}

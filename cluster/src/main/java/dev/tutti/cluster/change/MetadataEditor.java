@@ -1,0 +1,72 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.Schema;
+import dev.tutti.cluster.metadata.Topology;
+import dev.tutti.cluster.placement.AcceptorSelector;
+import dev.tutti.cluster.placement.RingPlanner;
+import java.util.List;
+
+/** Builds one epoch from the one before. Every node computes the same result from the same inputs. */
+public final class MetadataEditor {
+    private final Draft draft;
+
+    /** @param downNodeIds ascending */
+    public MetadataEditor(ClusterMetadata base, long epoch, long wallMicros, List<Integer> downNodeIds) {
+        draft = new Draft(base.getSnapshot(), epoch, wallMicros, downNodeIds);
+    }
+
+    /** Returns epoch 1 of a cluster whose only member is the founder. */
+    public static ClusterMetadata found(ClusterIdentity identity, RingChange.Candidate founder) {
+        RangeTable<int[]> ring = RingPlanner.createEmptyRing(identity.rangeCount());
+        var empty = new MetadataSnapshot(
+                identity,
+                0,
+                new Topology(List.of(), 1, List.of(), ring, ring),
+                new Schema(List.of(), List.of(), 1, 1, 0),
+                List.of());
+        return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
+    }
+
+    /** Returns base as a later epoch, all of whose acceptors are alive. */
+    public static ClusterMetadata recover(ClusterMetadata base, long epoch, List<Integer> downNodeIds) {
+        var draft = new Draft(base.getSnapshot(), epoch, 0, downNodeIds);
+        List<NodeInfo> liveNodes = base.getNodes().stream()
+                .filter(node -> node.state().isPlaceable() && !draft.isDown(node))
+                .toList();
+        Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "every live node is leaving");
+        draft.acceptorIds = AcceptorSelector.selectAcceptors(liveNodes, draft.acceptorIds, _ -> false);
+        return new ClusterMetadata(draft.toSnapshot());
+    }
+
+    /** Returns the next epoch after one change, with every node alive. */
+    public static ClusterMetadata apply(ClusterMetadata base, MetadataChange change, long wallMicros) {
+        return apply(base, new LogEntry(0, base.getEpoch() + 1, wallMicros, List.of(), List.of(change)));
+    }
+
+    /** @throws ChangeFailedException if a change is rejected, which those of a decided entry never are */
+    public static ClusterMetadata apply(ClusterMetadata base, LogEntry entry) {
+        var editor = new MetadataEditor(base, entry.epoch(), entry.wallMicros(), entry.downNodeIds());
+        entry.changes().forEach(editor::applyChange);
+        return editor.finishEpoch();
+    }
+
+    /** @throws ChangeFailedException if the change is rejected, which leaves the editor as it was */
+    public void applyChange(MetadataChange change) {
+        switch (change) {
+            case SchemaChange schemaChange -> new SchemaEditor(draft).apply(schemaChange);
+            case RoleChange roleChange -> new RoleEditor(draft).apply(roleChange);
+            case RingChange ringChange -> new MembershipEditor(draft).apply(ringChange);
+        }
+    }
+
+    /** Derives placement, node states and acceptors, once for all the changes. */
+    public ClusterMetadata finishEpoch() {
+        new RingReconciler(draft).reconcile();
+        return new ClusterMetadata(draft.toSnapshot());
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.placement.AcceptorSelector;
+import dev.tutti.cluster.placement.RingPlanner;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * Ends every epoch: points the ranges at the placement that the members and replication factors call for, and
+ * completes the joins and departures that have nothing left to move. No operation has state of its own, so any number
+ * may overlap, and cancelling one is just another change.
+ */
+final class RingReconciler {
+    private final Draft draft;
+
+    RingReconciler(Draft draft) {
+        this.draft = draft;
+    }
+
+    void reconcile() {
+        planTargetRing();
+        draft.keyspaces.replaceAll((_, keyspace) -> retargetKeyspace(keyspace));
+        settleRing();
+        completeNodeStates();
+        draft.acceptorIds = AcceptorSelector.selectAcceptors(draft.nodes.values(), draft.acceptorIds, draft::isDown);
+    }
+
+    private void planTargetRing() {
+        List<NodeInfo> nodes = filterPlaceable(draft.nodes.values());
+        SortedSet<Integer> factors = collectFactors(draft.keyspaces.values());
+        if (collectIds(nodes)
+                        .equals(collectIds(filterPlaceable(draft.base.topology().nodes())))
+                && factors.equals(collectFactors(draft.base.schema().keyspaces()))) {
+            return;
+        }
+        // Planning from the settled ring, not from the last target, takes back the moves that are no longer needed.
+        RangeTable<int[]> base = draft.base.schema().keyspaces().isEmpty()
+                ? RingPlanner.createEmptyRing(draft.identity.rangeCount())
+                : draft.settledRing;
+        draft.targetRing = RingPlanner.planRing(base, nodes, factors);
+    }
+
+    private KeyspaceMetadata retargetKeyspace(KeyspaceMetadata keyspace) {
+        RangeTable<int[]> targets = draft.targetRing.map(list -> Arrays.stream(list)
+                .limit(keyspace.replication().factor())
+                .sorted()
+                .toArray());
+        return keyspace.withReplicaSets(RangeTable.generate(targets.getRangeCount(), range -> {
+            ReplicaSet replicas = keyspace.replicaSets().get(range);
+            int[] target = targets.get(range);
+            if (Arrays.equals(replicas.target(), target)) {
+                return replicas;
+            }
+            boolean isNewKeyspace = keyspace.creationEpoch() == draft.epoch;
+            return replicas.advance(isNewKeyspace ? target : replicas.current(), target, draft.epoch);
+        }));
+    }
+
+    private void settleRing() {
+        var movingRanges = new BitSet();
+        for (KeyspaceMetadata keyspace : draft.keyspaces.values()) {
+            for (int range = 0; range < draft.identity.rangeCount(); range++) {
+                if (keyspace.replicaSets().get(range).isMoving()) {
+                    movingRanges.set(range);
+                }
+            }
+        }
+        RangeTable<int[]> previous = draft.settledRing;
+        draft.settledRing = movingRanges.isEmpty()
+                ? draft.targetRing
+                : RangeTable.generate(
+                        previous.getRangeCount(),
+                        range -> (movingRanges.get(range) ? previous : draft.targetRing).get(range));
+    }
+
+    private void completeNodeStates() {
+        var memberIds = new BitSet();
+        var pendingIds = new BitSet();
+        draft.keyspaces.values().stream()
+                .flatMap(keyspace -> keyspace.replicaSets().streamValues())
+                .forEach(replicas -> {
+                    for (int nodeId : replicas.members()) {
+                        memberIds.set(nodeId);
+                        if (!replicas.isCurrent(nodeId)) {
+                            pendingIds.set(nodeId);
+                        }
+                    }
+                });
+        draft.nodes.values().removeIf(node -> !node.state().isPlaceable() && !memberIds.get(node.id()));
+        draft.nodes.replaceAll((nodeId, node) ->
+                node.state() == NodeState.JOINING && !pendingIds.get(nodeId) ? node.withState(NodeState.NORMAL) : node);
+    }
+
+    private static List<NodeInfo> filterPlaceable(Collection<NodeInfo> nodes) {
+        return nodes.stream().filter(node -> node.state().isPlaceable()).toList();
+    }
+
+    private static List<Integer> collectIds(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::id).toList();
+    }
+
+    private static SortedSet<Integer> collectFactors(Collection<KeyspaceMetadata> keyspaces) {
+        return keyspaces.stream()
+                .map(keyspace -> keyspace.replication().factor())
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tutti.cluster.change;
+
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
+import static dev.tutti.cluster.change.Draft.require;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tutti.cluster.metadata.Role;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Applies role changes to a draft. */
+final class RoleEditor {
+    private static final int MAX_ROLE_COUNT = 1024;
+
+    private final Draft draft;
+
+    RoleEditor(Draft draft) {
+        this.draft = draft;
+    }
+
+    void apply(RoleChange change) {
+        switch (change) {
+            case RoleChange.CreateRole(var name, var passwordHash, var isSuperuser) -> {
+                require(!draft.roles.containsKey(name), ALREADY_EXISTS, "role " + name + " already exists");
+                require(draft.roles.size() < MAX_ROLE_COUNT, INVALID, "roleCount is at its limit of " + MAX_ROLE_COUNT);
+                putRole(new Role(name, passwordHash, isSuperuser, List.of()));
+            }
+            case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser) -> {
+                Role role = requireRole(name);
+                putRole(new Role(
+                        name,
+                        passwordHash == null ? role.passwordHash() : passwordHash,
+                        requireNonNullElse(isSuperuser, role.isSuperuser()),
+                        role.grants()));
+            }
+            case RoleChange.DropRole(var name) ->
+                draft.roles.remove(requireRole(name).name());
+            case RoleChange.GrantRights(var name, var grants) -> {
+                Role role = requireRole(name);
+                grants.stream()
+                        .map(Role.Grant::keyspace)
+                        .filter(Objects::nonNull)
+                        .forEach(keyspace -> SchemaEditor.requireKeyspace(draft, keyspace));
+                putRole(role.withGrants(Stream.concat(role.grants().stream(), grants.stream())
+                        .distinct()
+                        .toList()));
+            }
+            case RoleChange.RevokeRights(var name, var grants) -> {
+                Role role = requireRole(name);
+                putRole(role.withGrants(role.grants().stream()
+                        .filter(grant -> !grants.contains(grant))
+                        .toList()));
+            }
+        }
+    }
+
+    private void putRole(Role role) {
+        draft.roles.put(role.name(), role);
+    }
+
+    private Role requireRole(String name) {
+        Role role = draft.roles.get(name);
+        if (role == null) {
+            throw new ChangeFailedException(NOT_FOUND, "role " + name + " does not exist");
+        }
+        return role;
+    }
+}

@@ -1,0 +1,231 @@
+package dev.tutti.cluster.change;
+
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
+import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
+import static dev.tutti.cluster.change.Draft.require;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TableOptions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** Applies schema changes to a draft. */
+final class SchemaEditor {
+    private static final int MAX_KEYSPACE_COUNT = 64;
+    private static final int MAX_TABLE_COUNT = 1024;
+    private static final int MAX_COLUMN_COUNT = 1024;
+
+    private final Draft draft;
+
+    SchemaEditor(Draft draft) {
+        this.draft = draft;
+    }
+
+    void apply(SchemaChange change) {
+        switch (change) {
+            case SchemaChange.CreateKeyspace(var name, var replication) -> createKeyspace(name, replication);
+            case SchemaChange.AlterKeyspace(var name, var replication) ->
+                putKeyspace(requireKeyspace(draft, name).withReplication(replication));
+            case SchemaChange.DropKeyspace(var name) -> dropKeyspace(requireKeyspace(draft, name));
+            case SchemaChange.CreateTable creation -> createTable(creation);
+            case SchemaChange.AddColumns(var keyspace, var table, var columns, var ignoresExisting) ->
+                addColumns(requireTable(keyspace, table), columns, ignoresExisting);
+            case SchemaChange.DropColumns(var keyspace, var table, var columns, var ignoresMissing) ->
+                dropColumns(requireTable(keyspace, table), columns, ignoresMissing);
+            case SchemaChange.AlterTableOptions alteration -> alterOptions(alteration);
+            case SchemaChange.TruncateTable(var keyspace, var table) -> truncateTable(requireTable(keyspace, table));
+            case SchemaChange.DropTable(var keyspace, var table) ->
+                draft.tables.remove(requireTable(keyspace, table).id());
+        }
+        draft.schemaEpoch = draft.epoch;
+    }
+
+    private void createKeyspace(String name, Replication replication) {
+        require(findKeyspace(draft, name).isEmpty(), ALREADY_EXISTS, "keyspace " + name + " already exists");
+        requireWithinLimit("keyspaceCount", draft.keyspaces.size() + 1, MAX_KEYSPACE_COUNT);
+        ReplicaSet unplaced = ReplicaSet.of(new int[0], new int[0], draft.epoch);
+        var replicaSets = RangeTable.generate(draft.identity.rangeCount(), _ -> unplaced);
+        putKeyspace(new KeyspaceMetadata(draft.nextKeyspaceId, name, replication, draft.epoch, replicaSets));
+        draft.nextKeyspaceId++;
+    }
+
+    private void putKeyspace(KeyspaceMetadata keyspace) {
+        int factor = keyspace.replication().factor();
+        require(
+                factor >= 1 && factor <= Replication.MAX_FACTOR,
+                INVALID,
+                "replication factor " + factor + " must be from 1 to " + Replication.MAX_FACTOR);
+        draft.keyspaces.put(keyspace.id(), keyspace);
+    }
+
+    private void dropKeyspace(KeyspaceMetadata keyspace) {
+        draft.keyspaces.remove(keyspace.id());
+        draft.tables.values().removeIf(table -> table.keyspaceId() == keyspace.id());
+        draft.roles.replaceAll((_, role) -> role.withGrants(role.grants().stream()
+                .filter(grant -> !keyspace.name().equals(grant.keyspace()))
+                .toList()));
+    }
+
+    private void createTable(SchemaChange.CreateTable creation) {
+        KeyspaceMetadata keyspace = requireKeyspace(draft, creation.keyspace());
+        String name = creation.table();
+        require(
+                findTable(keyspace, name).isEmpty(),
+                ALREADY_EXISTS,
+                "table " + keyspace.name() + "." + name + " already exists");
+        requireWithinLimit("tableCount", draft.tables.size() + 1, MAX_TABLE_COUNT);
+        var columns = new ArrayList<ColumnMetadata>();
+        creation.columns().forEach(definition -> appendColumn(columns, 0, definition));
+        require(
+                countColumns(columns, ColumnKind.PARTITION_KEY) > 0,
+                INVALID,
+                "table " + name + " has no partition key");
+        UUID uuid = UUID.nameUUIDFromBytes((draft.identity.id() + "/table/" + draft.nextTableId).getBytes(UTF_8));
+        putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), creation.options());
+    }
+
+    private void truncateTable(TableMetadata table) {
+        putEmptyTable(
+                table.uuid(),
+                table.keyspaceId(),
+                table.name(),
+                table.columns(),
+                table.droppedColumnIds(),
+                table.options());
+        draft.tables.remove(table.id());
+    }
+
+    private void putEmptyTable(
+            UUID uuid,
+            int keyspaceId,
+            String name,
+            List<ColumnMetadata> columns,
+            List<Integer> droppedIds,
+            TableOptions options) {
+        var policy = new GracePolicy(computeGraceMicros(options), draft.wallMicros, Long.MIN_VALUE);
+        int id = draft.nextTableId++;
+        draft.tables.put(
+                id, new TableMetadata(id, uuid, keyspaceId, name, columns, droppedIds, options, policy, draft.epoch));
+    }
+
+    private void addColumns(TableMetadata table, List<ColumnDefinition> definitions, boolean ignoresExisting) {
+        var columns = new ArrayList<>(table.columns());
+        for (ColumnDefinition definition : definitions) {
+            require(!definition.kind().isPrimaryKey(), INVALID, "cannot add key column " + definition.name());
+            if (!ignoresExisting || !containsColumn(columns, definition.name())) {
+                appendColumn(columns, table.droppedColumnIds().size(), definition);
+            }
+        }
+        updateTable(table, List.copyOf(columns), table.droppedColumnIds(), table.options());
+    }
+
+    private static void appendColumn(List<ColumnMetadata> columns, int droppedCount, ColumnDefinition definition) {
+        String name = definition.name();
+        ColumnKind kind = definition.kind();
+        require(!containsColumn(columns, name), INVALID, "column " + name + " already exists");
+        requireWithinLimit("columnCount", columns.size() + 1, MAX_COLUMN_COUNT);
+        int id = ColumnMetadata.FIRST_ID + columns.size() + droppedCount;
+        int position = kind.isPrimaryKey() ? countColumns(columns, kind) : -1;
+        columns.add(new ColumnMetadata(id, name, kind, position, definition.type(), definition.isDescending()));
+    }
+
+    private void dropColumns(TableMetadata table, List<String> names, boolean ignoresMissing) {
+        var droppedIds = new TreeSet<>(table.droppedColumnIds());
+        for (String name : names) {
+            ColumnMetadata column = table.getColumn(name);
+            require(column != null || ignoresMissing, INVALID, "table " + table.name() + " has no column " + name);
+            if (column != null) {
+                require(!column.kind().isPrimaryKey(), INVALID, "cannot drop primary key column " + name);
+                droppedIds.add(column.id());
+            }
+        }
+        List<ColumnMetadata> columns = table.columns().stream()
+                .filter(column -> !droppedIds.contains(column.id()))
+                .toList();
+        updateTable(table, columns, List.copyOf(droppedIds), table.options());
+    }
+
+    private void alterOptions(SchemaChange.AlterTableOptions alteration) {
+        TableMetadata table = requireTable(alteration.keyspace(), alteration.table());
+        var options = new TableOptions(
+                requireNonNullElse(alteration.gcGraceSeconds(), table.options().gcGraceSeconds()),
+                requireNonNullElse(
+                        alteration.defaultTtlSeconds(), table.options().defaultTtlSeconds()),
+                requireNonNullElse(alteration.comment(), table.options().comment()));
+        updateTable(table, table.columns(), table.droppedColumnIds(), options);
+    }
+
+    private void updateTable(
+            TableMetadata table, List<ColumnMetadata> columns, List<Integer> droppedIds, TableOptions options) {
+        GracePolicy policy = table.gracePolicy().withGrace(computeGraceMicros(options), draft.wallMicros);
+        draft.tables.put(
+                table.id(),
+                new TableMetadata(
+                        table.id(),
+                        table.uuid(),
+                        table.keyspaceId(),
+                        table.name(),
+                        columns,
+                        droppedIds,
+                        options,
+                        policy,
+                        draft.epoch));
+    }
+
+    private long computeGraceMicros(TableOptions options) {
+        int graceSeconds = options.gcGraceSeconds();
+        require(graceSeconds >= 0, INVALID, "gc_grace_seconds=" + graceSeconds + " must not be negative");
+        return TimeUnit.SECONDS.toMicros(Math.max(graceSeconds, draft.identity.minGraceSeconds()));
+    }
+
+    private static boolean containsColumn(List<ColumnMetadata> columns, String name) {
+        return columns.stream().anyMatch(column -> column.name().equals(name));
+    }
+
+    private static int countColumns(List<ColumnMetadata> columns, ColumnKind kind) {
+        return (int) columns.stream().filter(column -> column.kind() == kind).count();
+    }
+
+    private static void requireWithinLimit(String parameter, int value, int limit) {
+        require(value <= limit, INVALID, parameter + "=" + value + " exceeds the limit of " + limit);
+    }
+
+    private static Optional<KeyspaceMetadata> findKeyspace(Draft draft, String name) {
+        return draft.keyspaces.values().stream()
+                .filter(keyspace -> keyspace.name().equals(name))
+                .findFirst();
+    }
+
+    static KeyspaceMetadata requireKeyspace(Draft draft, String name) {
+        return findKeyspace(draft, name)
+                .orElseThrow(() -> new ChangeFailedException(NOT_FOUND, "keyspace " + name + " does not exist"));
+    }
+
+    private Optional<TableMetadata> findTable(KeyspaceMetadata keyspace, String name) {
+        return draft.tables.values().stream()
+                .filter(table ->
+                        table.keyspaceId() == keyspace.id() && table.name().equals(name))
+                .findFirst();
+    }
+
+    private TableMetadata requireTable(String keyspace, String name) {
+        return findTable(requireKeyspace(draft, keyspace), name)
+                .orElseThrow(() ->
+                        new ChangeFailedException(NOT_FOUND, "table " + keyspace + "." + name + " does not exist"));
+    }
+}

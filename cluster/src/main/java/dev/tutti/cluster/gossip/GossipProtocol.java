@@ -1,0 +1,35 @@
+package dev.tutti.cluster.gossip;
+
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.UUID;
+
+/** The messages of the failure detector. Rumors are packed as by {@link Rumor#pack}. */
+final class GossipProtocol {
+    /**
+     * A probe that also exchanges rumors. It asks for those after knownSequence if the receiver's start is still
+     * knownBootId, and else for all.
+     */
+    record Ping(
+            UUID clusterId,
+            long foundingMicros,
+            int targetId,
+            long epoch,
+            long knownBootId,
+            long knownSequence,
+            long[] rumors) {}
+
+    record Ack(long epoch, long wallMicros, long bootId, long sequence, long[] rumors) {}
+
+    /** Asks the receiver to probe targetId, in case only the sender's link to it is bad. */
+    record IndirectPing(UUID clusterId, int targetId) implements MemberContext.Request {}
+
+    /** A negative one still proves that the prober's own network works. */
+    record IndirectAck(boolean isReachable) {}
+
+    static final RpcMethod<Ping, Ack> PING = new RpcMethod<>("gossip.ping", Ping.class, Ack.class);
+    static final RpcMethod<IndirectPing, IndirectAck> INDIRECT_PING =
+            new RpcMethod<>("gossip.indirectPing", IndirectPing.class, IndirectAck.class);
+
+    private GossipProtocol() {}
+}

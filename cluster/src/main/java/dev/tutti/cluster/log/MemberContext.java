@@ -1,0 +1,51 @@
+package dev.tutti.cluster.log;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.RpcException;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What the protocols of one member share. Confined to the control loop.
+ *
+ * @param intervalNanos the probe interval, the unit of every timeout
+ */
+public record MemberContext(EventLoop loop, Rpc rpc, MetadataLog log, int localNodeId, long intervalNanos) {
+    /** A request that only members of the same cluster may make. */
+    public interface Request {
+        UUID clusterId();
+    }
+
+    public ClusterMetadata getMetadata() {
+        return log.getMetadata();
+    }
+
+    public UUID getClusterId() {
+        return getMetadata().getIdentity().id();
+    }
+
+    public long getNowNanos() {
+        return loop.getClock().getMonotonicNanos();
+    }
+
+    /** Returns the duration of a number of probe intervals. */
+    public long toNanos(double intervalCount) {
+        return (long) (intervalCount * intervalNanos);
+    }
+
+    /** Serves a method to this cluster only. */
+    public <Q extends Request, R> void register(RpcMethod<Q, R> method, Rpc.Handler<Q, R> handler) {
+        rpc.register(
+                method,
+                (sender, request) -> getClusterId().equals(request.clusterId())
+                        ? handler.handleRequest(sender, request)
+                        : refuse("the node belongs to clusterId=" + getClusterId()));
+    }
+
+    public static <R> CompletableFuture<R> refuse(String reason) {
+        return CompletableFuture.failedFuture(new RpcException(reason));
+    }
+}

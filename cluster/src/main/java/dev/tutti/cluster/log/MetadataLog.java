@@ -1,0 +1,170 @@
+package dev.tutti.cluster.log;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.LogEntry;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.EventLoop;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's copy of the decided epochs: the latest as a snapshot on disk, and recent entries in memory for peers that
+ * are slightly behind. An epoch is published only once it is durable. Confined to the control loop, but for {@link
+ * #getMetadata} and {@link #addListener}.
+ */
+public final class MetadataLog {
+    private static final int MAX_RETAINED_ENTRY_COUNT = 64;
+
+    /** A decided entry, with the hash of the snapshot that applying it must produce. */
+    public record Decision(LogEntry entry, long snapshotHash) {}
+
+    /** What a node that is behind lacks: the entries that follow its epoch, or else an encoded snapshot. */
+    public record Delta(List<Decision> decisions, byte @Nullable [] snapshot) {}
+
+    private final EventLoop loop;
+    private final DurableFile file;
+    private final List<Consumer<ClusterMetadata>> listeners = new CopyOnWriteArrayList<>();
+    private final NavigableMap<Long, Decision> decisions = new TreeMap<>();
+    private volatile ClusterMetadata published;
+    private ClusterMetadata head;
+    private byte[] encodedHead;
+    private CompletableFuture<Void> headPublication = CompletableFuture.completedFuture(null);
+
+    /** @param encodedSnapshot the content of file */
+    public MetadataLog(EventLoop loop, DurableFile file, byte[] encodedSnapshot) {
+        this.loop = loop;
+        this.file = file;
+        encodedHead = encodedSnapshot;
+        head = decode(encodedSnapshot);
+        published = head;
+    }
+
+    public static ClusterMetadata decode(byte[] encodedSnapshot) {
+        return new ClusterMetadata(Cbor.decode(encodedSnapshot, MetadataSnapshot.class));
+    }
+
+    public ClusterMetadata getMetadata() {
+        return published;
+    }
+
+    /** Returns the latest epoch known to be decided, which may not be durable yet. */
+    public long getHeadEpoch() {
+        return head.getEpoch();
+    }
+
+    public byte[] getEncodedHead() {
+        return encodedHead;
+    }
+
+    public void addListener(Consumer<ClusterMetadata> listener) {
+        listeners.add(listener);
+    }
+
+    /** Returns the entry decided for an epoch, or null if it is too old or was skipped by a snapshot. */
+    public @Nullable LogEntry getEntry(long epoch) {
+        Decision decision = decisions.get(epoch);
+        return decision == null ? null : decision.entry();
+    }
+
+    /** Returns whether a retained entry has a change that satisfies the predicate. */
+    public boolean hasRecentChange(Predicate<MetadataChange> predicate) {
+        return decisions.values().stream()
+                .flatMap(decision -> decision.entry().changes().stream())
+                .anyMatch(predicate);
+    }
+
+    /** Completes once the present head is published. */
+    public CompletableFuture<Void> waitUntilPublished() {
+        return headPublication;
+    }
+
+    Delta createDelta(long knownEpoch, boolean needsSnapshot) {
+        boolean hasEntries = knownEpoch >= getHeadEpoch() || (!needsSnapshot && decisions.containsKey(knownEpoch + 1));
+        return hasEntries
+                ? new Delta(List.copyOf(decisions.tailMap(knownEpoch, false).values()), null)
+                : new Delta(List.of(), encodedHead);
+    }
+
+    /** Adopts an entry that Paxos has decided, unless it is known already. */
+    public void append(LogEntry entry) {
+        if (entry.epoch() == getHeadEpoch() + 1) {
+            ClusterMetadata next = MetadataEditor.apply(head, entry);
+            byte[] encoded = Cbor.encode(next.getSnapshot());
+            advanceHead(new Decision(entry, Bytes.computeHash(encoded)), next, encoded);
+        }
+    }
+
+    /**
+     * Adopts whatever is new in a peer's delta.
+     *
+     * @return false if an entry gives another result here than at the peer, as it may between software versions
+     */
+    boolean applyDelta(Delta delta) {
+        if (delta.snapshot() != null) {
+            installSnapshot(delta.snapshot());
+        }
+        for (Decision decision : delta.decisions()) {
+            if (decision.entry().epoch() == getHeadEpoch() + 1 && !tryReplay(decision)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    public void installSnapshot(byte[] encodedSnapshot) {
+        ClusterMetadata metadata = decode(encodedSnapshot);
+        if (metadata.getEpoch() > getHeadEpoch()) {
+            decisions.clear();
+            setHead(metadata, encodedSnapshot);
+        }
+    }
+
+    private boolean tryReplay(Decision decision) {
+        ClusterMetadata next;
+        try {
+            next = MetadataEditor.apply(head, decision.entry());
+        } catch (ChangeFailedException _) {
+            return false;
+        }
+        byte[] encoded = Cbor.encode(next.getSnapshot());
+        if (Bytes.computeHash(encoded) != decision.snapshotHash()) {
+            return false;
+        }
+        advanceHead(decision, next, encoded);
+        return true;
+    }
+
+    private void advanceHead(Decision decision, ClusterMetadata next, byte[] encoded) {
+        decisions.put(next.getEpoch(), decision);
+        if (decisions.size() > MAX_RETAINED_ENTRY_COUNT) {
+            decisions.pollFirstEntry();
+        }
+        setHead(next, encoded);
+    }
+
+    private void setHead(ClusterMetadata metadata, byte[] encoded) {
+        head = metadata;
+        encodedHead = encoded;
+        headPublication = file.write(encoded).thenRun(() -> publish(metadata));
+        loop.requireSuccess(headPublication);
+    }
+
+    private void publish(ClusterMetadata metadata) {
+        // Epochs that share a write complete in no particular order.
+        if (metadata.getEpoch() > published.getEpoch()) {
+            published = metadata;
+            listeners.forEach(listener -> listener.accept(metadata));
+        }
+    }
+}

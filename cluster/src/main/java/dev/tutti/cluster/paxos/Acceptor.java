@@ -1,0 +1,165 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.log.DurableFile;
+import dev.tutti.cluster.log.EpochFetcher;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
+import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Votes on the epoch after this node's latest. It keeps one instance only, which it leaves once that epoch is durable
+ * here, and from then on answers with the decision instead. Confined to the control loop.
+ */
+public final class Acceptor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
+    /** Exceeds the phase timeout by a margin for differing clock rates. */
+    private static final double RECOVERY_DELAY_INTERVALS = 1.1 * PaxosProtocol.PHASE_TIMEOUT_INTERVALS;
+
+    private static final double RECOVERY_RETRY_INTERVALS = 0.5;
+    /** How long absent acceptors get to return before the weaker evidence of a voucher is accepted. */
+    private static final double VOUCH_DELAY_INTERVALS = 60;
+
+    private final MemberContext context;
+    private final EpochFetcher fetcher;
+    private final DurableFile file;
+    private final IntPredicate isAlive;
+    private final AcceptorFence fence;
+    private final boolean isDiskDamaged;
+    private final long startNanos;
+    private Vote vote;
+    private boolean isRecovering;
+    private boolean hasRefusedBallot;
+
+    /** @param stored the content of file */
+    public Acceptor(
+            MemberContext context,
+            EpochFetcher fetcher,
+            DurableFile file,
+            DurableFile.Reading stored,
+            boolean isNewDisk,
+            IntPredicate isAlive) {
+        this.context = context;
+        this.fetcher = fetcher;
+        this.file = file;
+        this.isAlive = isAlive;
+        fence = new AcceptorFence(isNewDisk);
+        isDiskDamaged = stored.isDamaged();
+        vote = stored.content() == null ? Vote.createEmpty(0) : Cbor.decode(stored.content(), Vote.class);
+        startNanos = context.getNowNanos();
+        context.register(PaxosProtocol.VOTE, this::handleRequest);
+        context.log().addListener(_ -> maybeStartRecovery());
+        maybeStartRecovery();
+    }
+
+    /** Returns whether this node is an acceptor of the next epoch, but may not vote yet. */
+    public boolean isFenced() {
+        ClusterMetadata metadata = context.getMetadata();
+        return metadata.getAcceptorIds().contains(context.localNodeId()) && fence.isFenced(metadata.getEpoch() + 1);
+    }
+
+    private CompletableFuture<VoteResponse> handleRequest(Endpoint sender, VoteRequest request) {
+        if (request.acceptorId() != context.localNodeId()) {
+            return MemberContext.refuse("the node has nodeId=" + context.localNodeId());
+        }
+        return fetcher.fetchEpoch(request.epoch() - 1, sender.address()).thenCompose(_ -> castVote(request));
+    }
+
+    private CompletableFuture<VoteResponse> castVote(VoteRequest request) {
+        long epoch = request.epoch();
+        long headEpoch = context.log().getHeadEpoch();
+        if (headEpoch >= epoch || vote.epoch() > epoch) {
+            return CompletableFuture.completedFuture(
+                    new VoteResponse(context.localNodeId(), headEpoch, false, true, Vote.createEmpty(epoch)));
+        }
+        enterInstance(epoch);
+        Ballot ballot = request.ballot();
+        boolean isFenced = fence.isFenced(epoch);
+        if (ballot == null || isFenced || vote.promised().isAbove(ballot)) {
+            hasRefusedBallot |= isFenced && ballot != null;
+            return CompletableFuture.completedFuture(
+                    new VoteResponse(context.localNodeId(), headEpoch, false, isFenced, vote));
+        }
+        vote = vote.merge(new Vote(epoch, ballot, request.entry() == null ? Ballot.NONE : ballot, request.entry()));
+        var response = new VoteResponse(context.localNodeId(), headEpoch, true, false, vote);
+        return file.write(Cbor.encode(vote)).thenApply(_ -> response);
+    }
+
+    private void enterInstance(long epoch) {
+        if (vote.epoch() < epoch) {
+            vote = Vote.createEmpty(epoch);
+        }
+    }
+
+    private void maybeStartRecovery() {
+        if (!isRecovering && isFenced()) {
+            isRecovering = true;
+            boolean hasPeers = context.getMetadata().getAcceptorIds().size() > 1;
+            long delayNanos = startNanos + context.toNanos(RECOVERY_DELAY_INTERVALS) - context.getNowNanos();
+            context.loop().schedule(hasPeers ? Math.max(0, delayNanos) : 0, this::recoverVotes);
+        }
+    }
+
+    private void recoverVotes() {
+        ClusterMetadata base = context.getMetadata();
+        boolean isEarly = context.getNowNanos() - startNanos < context.toNanos(RECOVERY_DELAY_INTERVALS);
+        if (!isFenced() || (isEarly && base.getAcceptorIds().size() > 1)) {
+            endRecoveryAttempt();
+            return;
+        }
+        context.loop()
+                .requireSuccess(Futures.collect(PaxosProtocol.callAcceptors(context, base, null, null))
+                        .thenCompose(responses -> mergePeerVotes(
+                                base,
+                                responses.stream()
+                                        .flatMap(Optional::stream)
+                                        .filter(response -> response.acceptorId() != context.localNodeId())
+                                        .toList()))
+                        .thenCompose(_ -> context.loop().delay(context.toNanos(RECOVERY_RETRY_INTERVALS)))
+                        .thenRun(this::endRecoveryAttempt));
+    }
+
+    private void endRecoveryAttempt() {
+        isRecovering = false;
+        maybeStartRecovery();
+    }
+
+    private CompletableFuture<Void> mergePeerVotes(ClusterMetadata base, List<VoteResponse> responses) {
+        long epoch = base.getEpoch() + 1;
+        responses.forEach(response -> fetcher.noticeEpoch(
+                response.headEpoch(), base.requireNode(response.acceptorId()).address()));
+        enterInstance(epoch);
+        boolean isDecided = vote.epoch() > epoch || responses.stream().anyMatch(peer -> peer.headEpoch() >= epoch);
+        if (isDecided || !isEvidenceSufficient(base, responses)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        responses.forEach(response -> vote = vote.merge(response.vote()));
+        Vote recovered = vote;
+        return file.write(Cbor.encode(recovered)).thenRun(() -> fence.lift(recovered));
+    }
+
+    private boolean isEvidenceSufficient(ClusterMetadata base, List<VoteResponse> responses) {
+        int acceptorCount = base.getAcceptorIds().size();
+        if (AcceptorFence.coversEveryMajority(acceptorCount, responses)) {
+            return true;
+        }
+        boolean isVouchedFor = hasRefusedBallot
+                && !isDiskDamaged
+                && context.getNowNanos() - startNanos >= context.toNanos(VOUCH_DELAY_INTERVALS)
+                && base.getAcceptorIds().stream().filter(isAlive::test).count() <= responses.size() + 1
+                && AcceptorFence.canBeVouchedFor(acceptorCount, responses);
+        if (isVouchedFor) {
+            LOGGER.warn("voting on epoch {} without confirmation by the acceptors that are down", base.getEpoch() + 1);
+        }
+        return isVouchedFor;
+    }
+}

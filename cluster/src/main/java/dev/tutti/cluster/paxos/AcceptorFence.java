@@ -1,0 +1,53 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
+import java.util.List;
+
+/**
+ * Decides when a restarted acceptor may vote again. It cannot tell whether its disk is an old copy, so it first
+ * recovers from its peers whatever it may have forgotten. It asks them only after every phase that could count one of
+ * its earlier responses has timed out. Confined to the control loop.
+ */
+final class AcceptorFence {
+    private static final long NONE = -1;
+
+    /** Votes in this epoch are complete. */
+    private long recoveredEpoch = NONE;
+    /** No earlier start can have voted in this epoch or a later one. */
+    private long firstUnusedEpoch;
+
+    /** @param isNewDisk whether this process created the disk's identity, so that no earlier start can have voted */
+    AcceptorFence(boolean isNewDisk) {
+        firstUnusedEpoch = isNewDisk ? 0 : Long.MAX_VALUE;
+    }
+
+    boolean isFenced(long epoch) {
+        return epoch != recoveredEpoch && epoch < firstUnusedEpoch;
+    }
+
+    /**
+     * Returns whether the responses of other acceptors include a member of every majority that this one was part of.
+     * When all of them respond, that holds unless the whole majority has lost its votes.
+     */
+    static boolean coversEveryMajority(int acceptorCount, List<VoteResponse> peerResponses) {
+        return peerResponses.size() == acceptorCount - 1 || countUnfenced(peerResponses) > acceptorCount / 2;
+    }
+
+    /** Returns whether a peer that has its votes can vouch for this acceptor, and a majority would then be up. */
+    static boolean canBeVouchedFor(int acceptorCount, List<VoteResponse> peerResponses) {
+        return countUnfenced(peerResponses) > 0 && peerResponses.size() >= acceptorCount / 2;
+    }
+
+    /** @param recovered this acceptor's vote, merged with those of its peers */
+    void lift(Vote recovered) {
+        recoveredEpoch = recovered.epoch();
+        // An accepted entry may be decided, in which case earlier starts may have voted in later epochs too.
+        if (recovered.entry() == null) {
+            firstUnusedEpoch = recovered.epoch() + 1;
+        }
+    }
+
+    private static long countUnfenced(List<VoteResponse> responses) {
+        return responses.stream().filter(response -> !response.isFenced()).count();
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.LogEntry;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that this node wants decided. All that wait go into one entry. Once that entry has been offered to an
+ * acceptor, its changes go into no other until its epoch is known to have another entry, so none is applied twice.
+ * Confined to the control loop.
+ */
+final class ProposalQueue {
+    private static final int MAX_WAITING_COUNT = 4096;
+    private static final double TIMEOUT_INTERVALS = 10;
+
+    private static final class Proposal {
+        final MetadataChange change;
+        final long deadlineNanos;
+        final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+        /** Depends on the changes before it in the entry, so it is reported only if that entry is decided. */
+        @Nullable
+        ChangeFailedException rejection;
+
+        Proposal(MetadataChange change, long deadlineNanos) {
+            this.change = change;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
+
+    private final MemberContext context;
+    private final List<Proposal> waiting = new ArrayList<>();
+    private final List<Proposal> offered = new ArrayList<>();
+    private @Nullable LogEntry offeredEntry;
+
+    ProposalQueue(MemberContext context) {
+        this.context = context;
+    }
+
+    CompletableFuture<ClusterMetadata> add(MetadataChange change) {
+        if (waiting.size() >= MAX_WAITING_COUNT) {
+            return CompletableFuture.failedFuture(new ChangeFailedException(
+                    Reason.UNAVAILABLE, "maxWaitingCount=" + MAX_WAITING_COUNT + " metadata changes are waiting"));
+        }
+        var proposal = new Proposal(change, context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS));
+        waiting.add(proposal);
+        return proposal.result;
+    }
+
+    boolean isEmpty() {
+        return waiting.isEmpty() && offered.isEmpty();
+    }
+
+    /**
+     * Returns the entry to offer, or null if there is nothing to decide. A majority must just have confirmed that base
+     * is the latest epoch, because changes are rejected against it.
+     */
+    @Nullable
+    LogEntry offerEntry(ClusterMetadata base, List<Integer> downNodeIds, boolean isClockTrusted) {
+        if (offeredEntry != null) {
+            return offeredEntry;
+        }
+        // A table's creation time and timestamp floor come from this node's clock.
+        offered.addAll(waiting.stream()
+                .filter(proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange))
+                .toList());
+        waiting.removeIf(proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange));
+        long wallMicros = context.loop().getClock().getWallMicros();
+        var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, downNodeIds);
+        var changes = new ArrayList<MetadataChange>();
+        for (Proposal proposal : offered) {
+            try {
+                editor.applyChange(proposal.change);
+                proposal.rejection = null;
+                changes.add(proposal.change);
+            } catch (ChangeFailedException e) {
+                proposal.rejection = e;
+            }
+        }
+        if (changes.isEmpty()) {
+            completeOffered(base);
+        } else {
+            long entryId = context.loop().getRandom().nextLong();
+            offeredEntry = new LogEntry(entryId, base.getEpoch() + 1, wallMicros, downNodeIds, changes);
+        }
+        return offeredEntry;
+    }
+
+    /** Completes or requeues the offered changes if metadata has passed their epoch. */
+    void resolveOffer(ClusterMetadata metadata) {
+        LogEntry entry = offeredEntry;
+        if (entry == null || metadata.getEpoch() < entry.epoch()) {
+            return;
+        }
+        offeredEntry = null;
+        LogEntry decided = context.log().getEntry(entry.epoch());
+        if (decided == null) {
+            fail(offered, true, Reason.OUTCOME_UNKNOWN, "the entry of epoch=" + entry.epoch() + " is not retained");
+        } else if (decided.id() == entry.id()) {
+            completeOffered(metadata);
+        } else {
+            waiting.addAll(0, offered);
+            offered.clear();
+        }
+    }
+
+    /** Fails the changes whose time is up, and with failsAllWaiting also all that have not been offered. */
+    void expire(boolean failsAllWaiting, String cause) {
+        fail(waiting, failsAllWaiting, Reason.UNAVAILABLE, "the change was not applied: " + cause);
+        fail(offered, false, Reason.OUTCOME_UNKNOWN, "the outcome of the change is unknown: " + cause);
+        if (offered.isEmpty()) {
+            offeredEntry = null;
+        }
+    }
+
+    private void fail(List<Proposal> proposals, boolean failsAll, Reason reason, String message) {
+        long nowNanos = context.getNowNanos();
+        List<Proposal> failed = proposals.stream()
+                .filter(proposal -> failsAll || nowNanos - proposal.deadlineNanos >= 0)
+                .toList();
+        proposals.removeAll(failed);
+        failed.forEach(proposal -> proposal.result.completeExceptionally(new ChangeFailedException(reason, message)));
+    }
+
+    private void completeOffered(ClusterMetadata metadata) {
+        List<Proposal> completed = List.copyOf(offered);
+        offered.clear();
+        for (Proposal proposal : completed) {
+            if (proposal.rejection == null) {
+                proposal.result.complete(metadata);
+            } else {
+                proposal.result.completeExceptionally(proposal.rejection);
+            }
+        }
+    }
+}

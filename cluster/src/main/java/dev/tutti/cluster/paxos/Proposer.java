@@ -1,0 +1,150 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.LogEntry;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.gossip.LivenessView;
+import dev.tutti.cluster.log.EpochBroadcaster;
+import dev.tutti.cluster.log.EpochFetcher;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
+import dev.tutti.core.runtime.Cancellable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs single-decree Paxos, one round at a time, until this node's changes are decided or time out. There is no
+ * leader; competing proposers back off at random. Confined to the control loop.
+ */
+public final class Proposer {
+    private static final double MIN_BACKOFF_INTERVALS = 0.02;
+    private static final double MAX_BACKOFF_INTERVALS = 0.5;
+
+    private final MemberContext context;
+    private final EpochFetcher fetcher;
+    private final EpochBroadcaster broadcaster;
+    private final LivenessView liveness;
+    private final BooleanSupplier isClockTrusted;
+    private final ProposalQueue queue;
+    private CompletableFuture<?> latestBroadcast = CompletableFuture.completedFuture(null);
+    private @Nullable Cancellable expiryTimer;
+    private boolean isRunning;
+    private long highestRound;
+    private double backoffIntervals = MIN_BACKOFF_INTERVALS;
+
+    public Proposer(
+            MemberContext context,
+            EpochFetcher fetcher,
+            EpochBroadcaster broadcaster,
+            LivenessView liveness,
+            BooleanSupplier isClockTrusted) {
+        this.context = context;
+        this.fetcher = fetcher;
+        this.broadcaster = broadcaster;
+        this.liveness = liveness;
+        this.isClockTrusted = isClockTrusted;
+        queue = new ProposalQueue(context);
+    }
+
+    /** Returns published metadata that contains the change, or fails with {@link ChangeFailedException}. */
+    public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
+        CompletableFuture<ClusterMetadata> result = queue.add(change);
+        if (!isRunning) {
+            isRunning = true;
+            context.loop().execute(this::startRound);
+        }
+        maybeScheduleExpiry();
+        return result;
+    }
+
+    /** Completes when the broadcast of the latest epoch that this node decided has ended. */
+    public CompletableFuture<?> waitForBroadcast() {
+        return latestBroadcast;
+    }
+
+    /** Has its own timer, because a round can wait for a full disk indefinitely. */
+    private void maybeScheduleExpiry() {
+        if (expiryTimer == null && !queue.isEmpty()) {
+            expiryTimer = context.loop().schedule(context.intervalNanos(), () -> {
+                queue.expire(false, describeObstacle());
+                expiryTimer = null;
+                maybeScheduleExpiry();
+            });
+        }
+    }
+
+    private String describeObstacle() {
+        ClusterMetadata metadata = context.getMetadata();
+        if (hasLiveMajority(metadata) && !isClockTrusted.getAsBoolean()) {
+            return "this node's clock is not confirmed by its peers";
+        }
+        return "no majority of the metadata acceptors "
+                + metadata.getAcceptorIds().stream()
+                        .map(id -> metadata.requireNode(id).address() + (liveness.isAlive(id) ? "" : " (down)"))
+                        .toList()
+                + " voted; if they are lost for good, run tutti recover-metadata";
+    }
+
+    private boolean hasLiveMajority(ClusterMetadata metadata) {
+        return metadata.getAcceptorIds().stream().filter(liveness::isAlive).count()
+                >= PaxosProtocol.getMajority(metadata);
+    }
+
+    private void startRound() {
+        ClusterMetadata base = context.getMetadata();
+        queue.resolveOffer(base);
+        if (!hasLiveMajority(base)) {
+            queue.expire(true, describeObstacle());
+        }
+        if (queue.isEmpty()) {
+            isRunning = false;
+            return;
+        }
+        var ballot = new Ballot(++highestRound, context.loop().getRandom().nextLong());
+        context.loop()
+                .requireSuccess(Phase.run(context, base, ballot, null)
+                        .thenCompose(prepared -> prepared.isGranted()
+                                ? runAcceptPhase(base, ballot, prepared.vote().entry())
+                                : recoverFromRefusal(base, prepared))
+                        .thenCompose(_ -> context.log().waitUntilPublished())
+                        .thenRun(this::startRound));
+    }
+
+    private CompletableFuture<Void> runAcceptPhase(ClusterMetadata base, Ballot ballot, @Nullable LogEntry accepted) {
+        // An entry that some acceptor has accepted may be decided already, so it takes precedence.
+        LogEntry entry = accepted != null
+                ? accepted
+                : queue.offerEntry(base, liveness.getDownNodeIds(), isClockTrusted.getAsBoolean());
+        if (entry == null) {
+            return queue.isEmpty() ? CompletableFuture.completedFuture(null) : backOff();
+        }
+        return Phase.run(context, base, ballot, entry)
+                .thenCompose(result -> result.isGranted() ? learnDecision(entry) : recoverFromRefusal(base, result));
+    }
+
+    private CompletableFuture<Void> learnDecision(LogEntry entry) {
+        backoffIntervals = MIN_BACKOFF_INTERVALS;
+        context.log().append(entry);
+        return context.log().waitUntilPublished().thenRun(() -> latestBroadcast = broadcaster.broadcast(entry.epoch()));
+    }
+
+    private CompletableFuture<Void> recoverFromRefusal(ClusterMetadata base, Phase.Result result) {
+        highestRound = Math.max(highestRound, result.vote().promised().round());
+        VoteResponse later = result.laterResponse();
+        if (later == null) {
+            return backOff();
+        }
+        return fetcher.fetchEpoch(
+                        later.headEpoch(), base.requireNode(later.acceptorId()).address())
+                .<Void>thenApply(_ -> null)
+                .exceptionallyCompose(_ -> backOff());
+    }
+
+    private CompletableFuture<Void> backOff() {
+        double delayIntervals = context.loop().getRandom().nextDouble(backoffIntervals / 2, backoffIntervals);
+        backoffIntervals = Math.min(MAX_BACKOFF_INTERVALS, 2 * backoffIntervals);
+        return context.loop().delay(context.toNanos(delayIntervals));
+    }
+}
