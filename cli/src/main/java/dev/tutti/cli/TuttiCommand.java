@@ -14,6 +14,8 @@ import dev.tutti.cli.local.DemoCommand;
 import dev.tutti.cli.node.InitCommand;
 import dev.tutti.cli.node.NodeCommand;
 import dev.tutti.cli.shell.ShellCommand;
+import dev.tutti.cli.snapshot.RestoreCommand;
+import dev.tutti.cli.snapshot.SnapshotCommand;
 import dev.tutti.cli.support.CommandLines;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -44,6 +46,8 @@ import picocli.CommandLine.Option;
             DecommissionCommand.class,
             RemoveNodeCommand.class,
             CancelMoveCommand.class,
+            SnapshotCommand.class,
+            RestoreCommand.class,
             NodeActionCommand.TrustDisk.class
         })
 public final class TuttiCommand {

@@ -1,5 +1,10 @@
 package dev.tutti.server.api;
 
+import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ExportPage;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ExportRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ImportRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import java.util.List;
 
 /**
@@ -34,11 +39,6 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     public record AddressRequest(String address) {}
 
-    public record SnapshotRequest(String name) {}
-
-    /** @param directory where the node stored its part of the snapshot */
-    public record SnapshotResult(String directory) {}
-
     public static final AdminEndpoint<Empty, ClusterStatus> STATUS = createQuery("status", ClusterStatus.class);
     public static final AdminEndpoint<Empty, NodeReport> NODE = createQuery("node", NodeReport.class);
     public static final AdminEndpoint<Empty, RequestReport> REQUESTS = createQuery("requests", RequestReport.class);
@@ -62,8 +62,16 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     /** Responds once the node has no clients. The process keeps running as a replica. */
     public static final AdminEndpoint<Empty, Empty> DRAIN = createCommand("drain", Empty.class);
 
-    public static final AdminEndpoint<SnapshotRequest, SnapshotResult> SNAPSHOT =
-            new AdminEndpoint<>("/api/snapshot", true, SnapshotRequest.class, SnapshotResult.class);
+    public static final AdminEndpoint<Empty, Catalog> CATALOG =
+            new AdminEndpoint<>("/api/snapshot/catalog", true, Empty.class, Catalog.class);
+    public static final AdminEndpoint<ExportRequest, ExportPage> EXPORT_PAGE =
+            new AdminEndpoint<>("/api/snapshot/page", true, ExportRequest.class, ExportPage.class);
+    public static final AdminEndpoint<RestoreRequest, Empty> BEGIN_RESTORE =
+            createCommand("restore/begin", RestoreRequest.class);
+    public static final AdminEndpoint<ImportRequest, Empty> IMPORT_PAGE =
+            createCommand("restore/page", ImportRequest.class);
+    public static final AdminEndpoint<RestoreRequest, Empty> COMPLETE_RESTORE =
+            createCommand("restore/complete", RestoreRequest.class);
 
     /** The operator's override: this node's disk counts as current although no peer can confirm that. */
     public static final AdminEndpoint<Empty, Empty> TRUST_DISK = createCommand("trust-disk", Empty.class);
