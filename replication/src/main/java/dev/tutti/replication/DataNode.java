@@ -1,0 +1,144 @@
+package dev.tutti.replication;
+
+import dev.tutti.cluster.ClusterMember;
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.request.Coordinator;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ShardRouter;
+import dev.tutti.replication.scheduler.BackgroundController;
+import dev.tutti.replication.verify.ClusterVerifier;
+import dev.tutti.replication.verify.VerifyReport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * A whole node below the client protocol: membership, and a storage engine, replica and coordinator per shard. The
+ * server and the simulator both run this class. Thread-safe; futures complete on one of the node's loops.
+ */
+public final class DataNode {
+    private final EventLoop controlLoop;
+    private final Rpc controlRpc;
+    private final ClusterService cluster;
+    private final BackgroundController controller;
+    private final List<Shard> shards;
+    private final List<DataService> dataServices;
+
+    private DataNode(
+            EventLoop controlLoop,
+            Rpc controlRpc,
+            ClusterService cluster,
+            BackgroundController controller,
+            List<Shard> shards) {
+        this.controlLoop = controlLoop;
+        this.controlRpc = controlRpc;
+        this.cluster = cluster;
+        this.controller = controller;
+        this.shards = shards;
+        List<Coordinator> coordinators = shards.stream().map(Shard::coordinator).toList();
+        dataServices = IntStream.range(0, shards.size())
+                .<DataService>mapToObj(index -> new ShardRouter(
+                        coordinators, index, cluster.getMetadata().getRangeCount()))
+                .toList();
+    }
+
+    /** Joins or founds the cluster, then starts the shards. The node serves as a replica when the future completes. */
+    public static CompletableFuture<DataNode> start(NodeEnvironment environment, NodeSettings settings) {
+        EventLoop controlLoop = environment.control().eventLoop();
+        return Futures.callOn(controlLoop, () -> {
+            var rpc = new Rpc(controlLoop, environment.control().transport());
+            return ClusterMember.start(
+                            controlLoop,
+                            rpc,
+                            environment.fileSystem(),
+                            environment.dataDirectory().resolve("cluster"),
+                            settings.cluster(),
+                            environment.shards().size())
+                    .thenCompose(cluster -> startShards(environment, settings, rpc, cluster));
+        });
+    }
+
+    private static CompletableFuture<DataNode> startShards(
+            NodeEnvironment environment, NodeSettings settings, Rpc controlRpc, ClusterService cluster) {
+        EventLoop controlLoop = environment.control().eventLoop();
+        var controller = new BackgroundController(controlLoop.getClock().getMonotonicNanos());
+        return Futures.collect(IntStream.range(0, environment.shards().size())
+                        .mapToObj(index -> Futures.callOn(
+                                environment.shards().get(index).eventLoop(),
+                                () -> Shard.start(environment, index, settings, cluster, controller)))
+                        .toList())
+                .thenApplyAsync(
+                        shards -> new DataNode(controlLoop, controlRpc, cluster, controller, shards), controlLoop);
+    }
+
+    public ClusterService getCluster() {
+        return cluster;
+    }
+
+    /** Returns the control loop's RPC, which is confined to that loop. */
+    public Rpc getControlRpc() {
+        return controlRpc;
+    }
+
+    /** Returns a shard's services, which are confined to its loop. */
+    public ShardContext getShard(int index) {
+        return shards.get(index).context();
+    }
+
+    /** Returns one service per shard, each confined to that shard's loop. */
+    public List<DataService> getDataServices() {
+        return dataServices;
+    }
+
+    public CompletableFuture<List<ShardStatus>> getStatus() {
+        return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
+                shard.coordinator().getStatistics(),
+                shard.context().convergence().getStatus(),
+                shard.context().storage().getStatistics(),
+                controller.getShare())));
+    }
+
+    public CompletableFuture<?> flush() {
+        return callOnShards(shard -> shard.context().storage().flush());
+    }
+
+    public CompletableFuture<?> compact() {
+        return callOnShards(shard -> shard.context().storage().compact());
+    }
+
+    /** See {@link dev.tutti.replication.convergence.Convergence#repairNow}. */
+    public CompletableFuture<?> repair(boolean isFull) {
+        return callOnShards(shard -> shard.context().convergence().repairNow(isFull));
+    }
+
+    /** See {@link dev.tutti.replication.convergence.Convergence#overrideReadReadiness}. */
+    public CompletableFuture<?> overrideReadReadiness() {
+        return callOnShards(shard ->
+                CompletableFuture.completedFuture(shard.context().convergence().overrideReadReadiness()));
+    }
+
+    /** Compares all copies in the whole cluster. */
+    public CompletableFuture<VerifyReport> verify() {
+        return Futures.callOn(
+                controlLoop,
+                () -> ClusterVerifier.verify(
+                        controlRpc,
+                        cluster.getMetadata(),
+                        controlLoop.getRandom().nextLong()));
+    }
+
+    /** Completes accepted writes and closes the files. The caller then stops the loops. */
+    public CompletableFuture<?> close() {
+        return callOnShards(shard -> shard.context().storage().close());
+    }
+
+    private <T> CompletableFuture<List<T>> callOnShards(Function<Shard, CompletableFuture<T>> operation) {
+        return Futures.collect(shards.stream()
+                .map(shard -> Futures.callOn(shard.context().loop(), () -> operation.apply(shard)))
+                .toList());
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tutti.replication;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.convergence.ConvergenceService;
+import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.replica.ReplicaServer;
+import dev.tutti.replication.request.Coordinator;
+import dev.tutti.replication.scheduler.BackgroundController;
+import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.replication.verify.ShardVerifier;
+import dev.tutti.storage.engine.LsmEngine;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** The parts of a node that run on one shard loop. */
+record Shard(ShardContext context, Coordinator coordinator) {
+    /** Recovers the shard's storage and checks it against its peers before serving it. Call this on the shard's loop. */
+    static CompletableFuture<Shard> start(
+            NodeEnvironment environment,
+            int index,
+            NodeSettings settings,
+            ClusterService cluster,
+            BackgroundController controller) {
+        NodeEnvironment.Loop shardLoop = environment.shards().get(index);
+        EventLoop loop = shardLoop.eventLoop();
+        var scheduler = new PacedScheduler(loop, controller);
+        return LsmEngine.open(
+                        environment.dataDirectory().resolve("shard" + index),
+                        loop,
+                        environment.fileSystem(),
+                        scheduler,
+                        settings.storageByRangeCount()
+                                .apply(cluster.getMetadata().getRangeCount()))
+                .thenCompose(storage -> {
+                    var rpc = new Rpc(loop, shardLoop.transport());
+                    var metadata = new ShardMetadata(loop, cluster);
+                    var convergence = new ConvergenceService(
+                            settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler);
+                    metadata.addListener(convergence::onMetadataChanged);
+                    var context = new ShardContext(
+                            loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
+                    return convergence.start().thenApply(_ -> serve(context, settings));
+                });
+    }
+
+    private static Shard serve(ShardContext context, NodeSettings settings) {
+        long maxClockOffsetMicros =
+                TimeUnit.MICROSECONDS.convert(settings.cluster().maxClockOffset());
+        var replica = new Replica(context, maxClockOffsetMicros);
+        var hints = new HintService(context, replica, settings.request().maxHintBytes());
+        hints.start();
+        new ReplicaServer(context, replica).start();
+        new ShardVerifier(context).start();
+        return new Shard(context, new Coordinator(context, replica, hints, settings.request(), maxClockOffsetMicros));
+    }
+}
