@@ -193,7 +193,9 @@ public final class ClusterMember implements ClusterService {
 
     @Override
     public CompletableFuture<ClusterStatus> getStatus() {
-        return CompletableFuture.supplyAsync(() -> ClusterStatus.collect(this, acceptor.isFenced()), context.loop());
+        return CompletableFuture.supplyAsync(
+                () -> ClusterStatus.collect(this, clockMonitor.computeOffsetMicros(), acceptor.isFenced()),
+                context.loop());
     }
 
     @Override

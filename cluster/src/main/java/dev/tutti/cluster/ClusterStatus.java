@@ -12,6 +12,7 @@ import java.util.UUID;
 /**
  * One node's view of the cluster, for operators.
  *
+ * @param clockOffsetMicros this node's wall time minus the median of its peers'
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
  * @param movingRangeCount the number of (keyspace, range) pairs that are moving
  */
@@ -21,6 +22,7 @@ public record ClusterStatus(
         long epoch,
         int localNodeId,
         boolean isClockTrusted,
+        long clockOffsetMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
         List<Member> members) {
@@ -40,7 +42,7 @@ public record ClusterStatus(
             double ownership,
             int unfilledRangeCount) {}
 
-    static ClusterStatus collect(ClusterService cluster, boolean isAcceptorFenced) {
+    static ClusterStatus collect(ClusterService cluster, long clockOffsetMicros, boolean isAcceptorFenced) {
         ClusterMetadata metadata = cluster.getMetadata();
         int nodeIdLimit = metadata.getSnapshot().topology().nextNodeId();
         var maxOwnedCounts = new int[nodeIdLimit];
@@ -71,6 +73,7 @@ public record ClusterStatus(
                 metadata.getEpoch(),
                 cluster.getLocalNodeId(),
                 cluster.isClockTrusted(),
+                clockOffsetMicros,
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
                 members);

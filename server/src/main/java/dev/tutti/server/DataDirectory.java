@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.config.NodeOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -53,16 +54,12 @@ final class DataDirectory implements Closeable {
     }
 
     /**
-     * Returns the directory's shard count, which the first call records.
-     *
-     * @param configuredCount 0 for the recorded count, or half the processors in a new directory
-     */
-    int resolveShardCount(int configuredCount) throws IOException {
+     * Returns the directory's shard count, which the first call records. */
+    int resolveShardCount(NodeOptions options) throws IOException {
+        int configuredCount = options.shards();
         Path file = path.resolve("layout");
         if (!fileSystem.exists(file)) {
-            int shardCount = configuredCount > 0
-                    ? configuredCount
-                    : Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
+            int shardCount = options.getEffectiveShardCount();
             String layout = "format_version=" + FORMAT_VERSION + "\nshards=" + shardCount + "\n";
             fileSystem.replaceAtomically(file, layout.getBytes(UTF_8));
         }

@@ -1,36 +1,119 @@
 package dev.tutti.server;
 
+import dev.tutti.cluster.MembershipException;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.DataNode;
+import dev.tutti.server.NodeStack.Services;
+import dev.tutti.server.admin.AdminServer;
+import dev.tutti.server.admin.AdminTarget;
+import dev.tutti.server.api.AdminException;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
+import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One running node. Thread-safe. */
-public final class TuttiServer implements AutoCloseable {
+/**
+ * One running node, through the states of {@link NodeState}. A life-cycle thread starts it, does its periodic blocking
+ * work, and shuts it down. Thread-safe.
+ */
+public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STORAGE_CLOSE_TIMEOUT = Duration.ofSeconds(10);
+
+    /** The time for the peers to hear that this node stops, and to stop sending it requests. */
+    private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
+
+    private record Member(Services services, NodeMonitor monitor) {}
+
+    private final Configuration configuration;
+    private final FileSystem fileSystem;
     private final DataDirectory dataDirectory;
-    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private final NodeStack stack;
+    private final long startNanos = System.nanoTime();
+    private final CompletableFuture<Void> readiness = new CompletableFuture<>();
 
-    private TuttiServer(DataDirectory dataDirectory) {
+    /** Completes exceptionally if the reason to stop is a failure. */
+    private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+
+    private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    private volatile NodeState state = NodeState.STARTING;
+    private volatile @Nullable Member member;
+    private volatile @Nullable ClientListener clientListener;
+    private volatile long usableDiskBytes;
+
+    private TuttiServer(Configuration configuration, FileSystem fileSystem, DataDirectory dataDirectory) {
+        this.configuration = configuration;
+        this.fileSystem = fileSystem;
         this.dataDirectory = dataDirectory;
+        stack = new NodeStack(configuration, stopRequest::completeExceptionally);
     }
 
     /**
      * Locks the data directory, opens the internode and admin ports, and returns while the node starts.
      *
-     * @throws dev.tutti.server.config.ConfigurationException if the directory, a port or the credentials are unusable
+     * @throws ConfigurationException if the directory or the credentials are unusable
+     * @throws IOException if a port or the disk is unusable
      */
     public static TuttiServer start(Configuration configuration) throws IOException {
-        return new TuttiServer(
-                DataDirectory.lock(new DiskFileSystem(), configuration.node().dataDirectory()));
+        var fileSystem = new DiskFileSystem();
+        var dataDirectory = DataDirectory.lock(fileSystem, configuration.node().dataDirectory());
+        try {
+            int shardCount = dataDirectory.resolveShardCount(configuration.node());
+            var server = new TuttiServer(
+                    configuration.withOverrides(Map.of("shards", Integer.toString(shardCount))),
+                    fileSystem,
+                    dataDirectory);
+            server.launch();
+            return server;
+        } catch (IOException | RuntimeException e) {
+            dataDirectory.close();
+            throw e;
+        }
+    }
+
+    private void launch() throws IOException {
+        try {
+            usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
+            new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
+                    .listen(stack.getControlLoop(), configuration.node().listenAddress());
+            CompletableFuture<Services> services = stack.startServices(fileSystem, dataDirectory.getPath());
+            Thread.ofPlatform().name("tutti-life-cycle").start(() -> runLifeCycle(services));
+        } catch (IOException | RuntimeException e) {
+            stack.close();
+            throw e;
+        }
     }
 
     /**
      * Blocks until the client port is open.
      *
-     * @throws NodeFailureException if the node stops first
+     * @throws NodeFailureException if a failure stops the node first
      */
-    public void awaitReady() {}
+    public void awaitReady() {
+        awaitOutcome(CompletableFuture.anyOf(readiness, termination));
+    }
 
     /**
      * Blocks until the node has stopped.
@@ -38,20 +121,202 @@ public final class TuttiServer implements AutoCloseable {
      * @throws NodeFailureException if a failure stopped it
      */
     public void awaitTermination() {
-        termination.join();
+        awaitOutcome(termination);
     }
 
-    /** Turns clients away, and blocks until their requests are answered. For SIGTERM, before {@link #close}. */
-    public void drain() {}
+    /** For SIGTERM, before {@link #close}. Does nothing to a node that has stopped. */
+    @Override
+    public synchronized void drain() {
+        ClientListener listener = clientListener;
+        if (listener == null || state != NodeState.SERVING) {
+            state = state == NodeState.STOPPED ? state : NodeState.DRAINED;
+            return;
+        }
+        state = NodeState.DRAINING;
+        Services services = requireMember().services();
+        listener.stopAccepting();
+        services.dataNode().getCluster().setLocalStatus(NodeStatus.DRAINING);
+        services.cql().startDraining();
+        boolean isComplete = waitUntil(Duration.ofNanos(configuration.client().drainTimeoutNanos()), () -> {
+            listener.closeIdleConnections();
+            return listener.getConnectionCount() == 0;
+        });
+        state = NodeState.DRAINED;
+        LOGGER.info(isComplete ? "Drained" : "Drained, but some clients are still connected");
+    }
 
-    /** Stops the node. Idempotent. */
+    /** Stops the node, and blocks until its files and ports are released. Idempotent. */
     @Override
     public void close() {
+        stopRequest.complete(null);
+        termination.exceptionally(_ -> null).join();
+    }
+
+    @Override
+    public NodeState getState() {
+        return state;
+    }
+
+    @Override
+    public DataNode getDataNode() {
+        return requireMember().services().dataNode();
+    }
+
+    @Override
+    public NodeMonitor getMonitor() {
+        return requireMember().monitor();
+    }
+
+    @Override
+    public long getUsableDiskBytes() {
+        return usableDiskBytes;
+    }
+
+    @Override
+    public int getClientConnectionCount() {
+        ClientListener listener = clientListener;
+        return listener == null ? 0 : listener.getConnectionCount();
+    }
+
+    @Override
+    public Optional<Instant> getCertificateExpiry() {
+        return stack.getTls().getCertificateExpiry();
+    }
+
+    private Member requireMember() {
+        Member current = member;
+        if (current == null) {
+            throw new AdminException("the node is still joining its cluster or recovering its data; see its log");
+        }
+        return current;
+    }
+
+    private void runLifeCycle(CompletableFuture<Services> services) {
+        try {
+            CompletableFuture.anyOf(services, stopRequest).join();
+            if (!stopRequest.isDone()) {
+                serve(services.join());
+            }
+            stopRequest.join();
+            leaveCluster();
+            releaseResources();
+            termination.complete(null);
+        } catch (IOException | RuntimeException | Error e) {
+            stopRequest.complete(null);
+            NodeFailureException failure = describeFailure(Futures.unwrap(e));
+            releaseResources();
+            termination.completeExceptionally(failure);
+        }
+    }
+
+    /** Returns when the node is to stop. */
+    private void serve(Services services) throws IOException {
+        var cluster = services.dataNode().getCluster();
+        var monitor = new NodeMonitor(stack.getControlLoop(), services.dataNode(), services.requestMonitor(), this);
+        monitor.start();
+        member = new Member(services, monitor);
+        var _ = cluster.getTermination().whenComplete((_, failure) -> {
+            if (failure == null) {
+                Thread.startVirtualThread(this::stopAfterDecommission);
+            } else {
+                stopRequest.completeExceptionally(failure);
+            }
+        });
+        // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
+        var _ = waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
+        openClientPort(services);
+        while (!awaitStopRequest(RELOAD_INTERVAL)) {
+            stack.getTls().reloadCertificates();
+            stack.getAuthenticator().reloadAccounts();
+            usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
+        }
+    }
+
+    private synchronized void openClientPort(Services services) throws IOException {
+        if (state != NodeState.STARTING || stopRequest.isDone()) {
+            return;
+        }
+        clientListener = stack.openClientPort(services.cql());
+        services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
+        state = NodeState.SERVING;
+        LOGGER.info(
+                "Serving CQL on {} port {} after {} ms; shards={}, admin port {}",
+                configuration.node().listenAddress(),
+                configuration.cql().clientPort(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+                configuration.node().shards(),
+                configuration.admin().port());
+        readiness.complete(null);
+    }
+
+    private void stopAfterDecommission() {
+        LOGGER.info("The node is decommissioned and stops");
+        drain();
+        stopRequest.complete(null);
+    }
+
+    private void leaveCluster() {
+        Member current = member;
+        if (current != null) {
+            DataNode dataNode = current.services().dataNode();
+            dataNode.getCluster().setLocalStatus(NodeStatus.DOWN);
+            LockSupport.parkNanos(DEPARTURE_DELAY.toNanos());
+            // The log holds every acknowledged write, so storage that does not close in time loses nothing.
+            dataNode.close()
+                    .orTimeout(STORAGE_CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                    .handle((_, _) -> null)
+                    .join();
+        }
+    }
+
+    private void releaseResources() {
+        synchronized (this) {
+            state = NodeState.STOPPED;
+        }
+        stack.close();
         try {
             dataDirectory.close();
         } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            LOGGER.warn("Cannot unlock the data directory: {}", e.toString());
         }
-        termination.complete(null);
+    }
+
+    /** Returns false if timeout passed, or the node is to stop, before condition held. */
+    private boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (!condition.getAsBoolean()) {
+            if (System.nanoTime() - deadlineNanos >= 0 || awaitStopRequest(POLL_INTERVAL)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean awaitStopRequest(Duration timeout) {
+        try {
+            stopRequest.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return true;
+        } catch (ExecutionException | TimeoutException _) {
+            // The state of stopRequest tells these two apart.
+        }
+        return stopRequest.isDone();
+    }
+
+    private static NodeFailureException describeFailure(Throwable cause) {
+        if (cause instanceof MembershipException || cause instanceof IOException) {
+            return new NodeFailureException(String.valueOf(cause.getMessage()), cause);
+        }
+        LOGGER.error("The node stops, because its state can no longer be trusted", cause);
+        return new NodeFailureException("the node stopped after " + cause, cause);
+    }
+
+    private static void awaitOutcome(CompletableFuture<?> outcome) {
+        try {
+            outcome.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof NodeFailureException failure ? failure : e;
+        }
     }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 
 /**
  * Compares this node's wall clock with its peers'. A sample is a peer's wall time minus the local monotonic time, so
@@ -36,6 +37,12 @@ public final class ClockMonitor {
         long[] peerSamples = samples;
         // A pause between the two readings must not look like a jump, so a negative verdict is measured again.
         return hasMajority(peerSamples) || hasMajority(peerSamples);
+    }
+
+    /** Returns this node's wall time minus the median of its peers', or zero if no peer has been measured. */
+    public long computeOffsetMicros() {
+        long[] sorted = LongStream.of(samples).sorted().toArray();
+        return sorted.length == 0 ? 0 : measureLocalClock() - sorted[sorted.length / 2];
     }
 
     private boolean hasMajority(long[] peerSamples) {

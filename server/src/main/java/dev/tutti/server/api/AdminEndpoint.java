@@ -76,6 +76,9 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     /** The operator's override: this node's disk counts as current although no peer can confirm that. */
     public static final AdminEndpoint<Empty, Empty> TRUST_DISK = createCommand("trust-disk", Empty.class);
 
+    /** The operator's override for the permanent loss of a majority of the metadata acceptors. */
+    public static final AdminEndpoint<Empty, Empty> RECOVER_METADATA = createCommand("recover-metadata", Empty.class);
+
     private static <R> AdminEndpoint<Empty, R> createQuery(String name, Class<R> responseType) {
         return new AdminEndpoint<>("/api/" + name, false, Empty.class, responseType);
     }

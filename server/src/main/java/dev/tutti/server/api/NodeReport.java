@@ -1,6 +1,10 @@
 package dev.tutti.server.api;
 
 import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A node's summary of itself, small enough to collect from 1,000 nodes.
@@ -31,5 +35,21 @@ public record NodeReport(
 
     /** @param remainingSeconds an estimate, or -1 if there is none yet */
     public record Move(
-            String keyspace, int completedRangeCount, int totalRangeCount, long receivedBytes, long remainingSeconds) {}
+            String keyspace, int completedRangeCount, int totalRangeCount, long receivedBytes, long remainingSeconds) {
+        /** Sums the parts of each keyspace's move. They run in parallel, so the slowest gives the remaining time. */
+        public static List<Move> combineByKeyspace(Stream<Move> parts) {
+            return List.copyOf(
+                    parts.collect(Collectors.toMap(Move::keyspace, Function.identity(), Move::combine, TreeMap::new))
+                            .values());
+        }
+
+        private Move combine(Move other) {
+            return new Move(
+                    keyspace,
+                    completedRangeCount + other.completedRangeCount,
+                    totalRangeCount + other.totalRangeCount,
+                    receivedBytes + other.receivedBytes,
+                    Math.max(remainingSeconds, other.remainingSeconds));
+        }
+    }
 }

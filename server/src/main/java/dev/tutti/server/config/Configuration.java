@@ -1,19 +1,30 @@
 package dev.tutti.server.config;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cql.CqlSettings;
+import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.storage.StorageSettings;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** A node's validated configuration. docs/configuration.md lists the keys. */
+/**
+ * A node's validated configuration. docs/configuration.md lists the keys.
+ *
+ * @param explicitValues the keys that the operator set
+ */
 public record Configuration(
         NodeOptions node,
         InternodeSettings internode,
         ClientSettings client,
         AdminSettings admin,
         SecuritySettings security,
-        CqlSettings cql) {
+        CqlSettings cql,
+        NodeSettings dataNode,
+        Map<String, String> explicitValues) {
 
     /**
      * Loads the defaults, then file if there is one, then overrides.
@@ -28,7 +39,7 @@ public record Configuration(
         }
         values.putAll(overrides);
         var binder = new SettingsBinder(values);
-        Configuration configuration = bind(binder);
+        Configuration configuration = bind(binder, values);
         binder.requireKnownKeys();
         configuration.requireProtectionBeyondLoopback();
         return configuration;
@@ -37,18 +48,53 @@ public record Configuration(
     /** Returns every key with its default value in this process. */
     public static Map<String, String> getDefaultsByKey() {
         var binder = new SettingsBinder(Map.of());
-        var _ = bind(binder);
+        var _ = bind(binder, Map.of());
         return binder.getDefaultsByKey();
     }
 
-    private static Configuration bind(SettingsBinder binder) {
+    /** Returns this configuration with further explicit values, and the defaults that follow from them. */
+    public Configuration withOverrides(Map<String, String> overrides) {
+        var values = new LinkedHashMap<>(explicitValues);
+        values.putAll(overrides);
+        return load(null, values);
+    }
+
+    private static Configuration bind(SettingsBinder binder, Map<String, String> values) {
+        NodeOptions node = binder.bind("", NodeOptions.DEFAULTS);
+        var memory = new MemoryBudget(Runtime.getRuntime().maxMemory(), node.getEffectiveShardCount());
         return new Configuration(
-                binder.bind("", NodeOptions.DEFAULTS),
+                node,
                 binder.bind("internode.", InternodeSettings.DEFAULTS),
                 binder.bind("client.", ClientSettings.DEFAULTS),
                 binder.bind("admin.", AdminSettings.DEFAULTS),
                 binder.bind("security.", SecuritySettings.DEFAULTS),
-                binder.bind("cql.", CqlSettings.DEFAULTS));
+                binder.bind("cql.", memory.createCqlSettings()),
+                bindDataNode(binder, values, node, memory),
+                Map.copyOf(values));
+    }
+
+    private static NodeSettings bindDataNode(
+            SettingsBinder binder, Map<String, String> values, NodeOptions node, MemoryBudget memory) {
+        ClusterSettings cluster = binder.bind(
+                "cluster.",
+                ClusterSettings.DEFAULT.withNode(node.rack(), node.seeds(), node.findReplacedAddress()),
+                "rack",
+                "seeds",
+                "replacedAddress");
+        HintSettings hints = binder.bind("hints.", new HintSettings(true, memory.computeHintBytes()));
+        RequestSettings requests = binder.bind(
+                "requests.", memory.createRequestSettings(hints.isEnabled() ? hints.maxBytes() : 0), "maxHintBytes");
+        // The cluster's range count is known only after joining; this first binding validates the values.
+        var _ = bindStorage(binder, memory, cluster.rangeCount());
+        return new NodeSettings(
+                cluster,
+                rangeCount -> bindStorage(new SettingsBinder(values), memory, rangeCount),
+                binder.bind("anti_entropy.", ConvergenceSettings.DEFAULT),
+                requests);
+    }
+
+    private static StorageSettings bindStorage(SettingsBinder binder, MemoryBudget memory, int rangeCount) {
+        return binder.bind("storage.", memory.createStorageSettings(rangeCount), "rangeCount");
     }
 
     private void requireProtectionBeyondLoopback() {

@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The top-level keys, which have command-line options of the same names. Host names are resolved on construction.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param listenAddress the address of all three ports, and the node's name in the cluster
  * @param seeds the nodes to contact first; none means listenAddress
  * @param replace whether to take over the identity last seen at listenAddress, with an empty disk
+ * @param replaceAddress the same for the identity last seen at another address
  * @param insecure whether the node may listen beyond loopback without credentials
  * @param shards the number of event loops that own data; 0 means half the processors. Fixed at the first start
  * @param warmUpTimeoutNanos the longest time that a restarted node spends on compiling its code; 0 skips that
@@ -22,11 +24,12 @@ public record NodeOptions(
         String rack,
         Path dataDirectory,
         boolean replace,
+        @Nullable String replaceAddress,
         boolean insecure,
         int shards,
         long warmUpTimeoutNanos) {
-    public static final NodeOptions DEFAULTS =
-            new NodeOptions("127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, false, 0, 8_000_000_000L);
+    public static final NodeOptions DEFAULTS = new NodeOptions(
+            "127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, null, false, 0, 8_000_000_000L);
 
     private static final int MAX_SHARDS = 256;
 
@@ -36,11 +39,17 @@ public record NodeOptions(
                 .map(seed -> resolveAddress("seeds", seed))
                 .distinct()
                 .toList();
+        replaceAddress = replaceAddress == null ? null : resolveAddress("replace_address", replaceAddress);
         Checks.requireRange("shards", shards, 0, MAX_SHARDS);
     }
 
-    public List<String> getEffectiveSeeds() {
-        return seeds.isEmpty() ? List.of(listenAddress) : seeds;
+    public int getEffectiveShardCount() {
+        return shards > 0 ? shards : Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_SHARDS);
+    }
+
+    @Nullable
+    String findReplacedAddress() {
+        return replaceAddress == null && replace ? listenAddress : replaceAddress;
     }
 
     public boolean isLoopback() {

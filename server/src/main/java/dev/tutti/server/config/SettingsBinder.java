@@ -3,6 +3,7 @@ package dev.tutti.server.config;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,14 +28,20 @@ final class SettingsBinder {
         this.values = values;
     }
 
-    /** Returns a copy of defaults with the values under prefix, which is empty or ends with a dot. */
-    <T extends Record> T bind(String prefix, T defaults) {
+    /**
+     * Returns a copy of defaults with the values under prefix, which is empty or ends with a dot.
+     *
+     * @param fixedComponents the names of components that have no key
+     */
+    <T extends Record> T bind(String prefix, T defaults, String... fixedComponents) {
         RecordComponent[] components = defaults.getClass().getRecordComponents();
         var arguments = new Object[components.length];
         try {
             for (int i = 0; i < components.length; i++) {
-                arguments[i] = bindComponent(
-                        prefix, components[i], components[i].getAccessor().invoke(defaults));
+                Object defaultValue = components[i].getAccessor().invoke(defaults);
+                arguments[i] = List.of(fixedComponents).contains(components[i].getName())
+                        ? defaultValue
+                        : bindComponent(prefix, components[i], defaultValue);
             }
             Class<?>[] types =
                     Stream.of(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
@@ -96,6 +103,9 @@ final class SettingsBinder {
         if (unit.isPresent() && value instanceof Number number) {
             return unit.get().format(number.longValue());
         }
+        if (value instanceof Duration duration) {
+            return Unit.NANOS.format(duration.toNanos());
+        }
         return value == null ? "" : value.toString();
     }
 
@@ -110,6 +120,9 @@ final class SettingsBinder {
                 throw new IllegalArgumentException("expected at most " + formatValue(Integer.MAX_VALUE, unit));
             }
             return (int) value;
+        }
+        if (type == Duration.class) {
+            return Duration.ofNanos(Unit.NANOS.parse(text));
         }
         if (type == double.class) {
             return Double.parseDouble(requireMatch(text, "\\d+(\\.\\d+)?", "a non-negative number"));

@@ -1,0 +1,104 @@
+package dev.tutti.server;
+
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.cql.CqlService;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.NodeEnvironment;
+import dev.tutti.server.client.ClientListener;
+import dev.tutti.server.config.Configuration;
+import dev.tutti.server.internode.InternodeNetwork;
+import dev.tutti.server.monitoring.RequestMonitor;
+import dev.tutti.server.runtime.NettyEventLoop;
+import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.security.PasswordAuthenticator;
+import dev.tutti.server.security.Tls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Wires the modules that a request passes through, from the client's socket to the disk. */
+final class NodeStack implements AutoCloseable {
+    /** The parts that exist once the node has joined its cluster. */
+    record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {}
+
+    private final Configuration configuration;
+    private final Tls tls;
+    private final PasswordAuthenticator authenticator;
+    private final NodeThreads threads;
+    private final InternodeNetwork network;
+
+    /** @param failureListener told of an exception that stopped an event loop */
+    NodeStack(Configuration configuration, Consumer<Throwable> failureListener) {
+        this.configuration = configuration;
+        tls = new Tls(configuration.security());
+        authenticator = new PasswordAuthenticator(configuration.security().credentialsDirectory());
+        threads = new NodeThreads(configuration.node().getEffectiveShardCount(), failureListener);
+        network = new InternodeNetwork(configuration.node().listenAddress(), configuration.internode(), tls, threads);
+    }
+
+    Tls getTls() {
+        return tls;
+    }
+
+    PasswordAuthenticator getAuthenticator() {
+        return authenticator;
+    }
+
+    NettyEventLoop getControlLoop() {
+        return threads.getControlLoop();
+    }
+
+    /** Opens the internode port, joins the cluster and recovers the data. */
+    CompletableFuture<Services> startServices(FileSystem fileSystem, Path dataDirectory) throws IOException {
+        network.listen();
+        List<NettyEventLoop> shardLoops = threads.getShardLoops();
+        var environment = new NodeEnvironment(
+                new NodeEnvironment.Loop(getControlLoop(), network.getTransport(Endpoint.CONTROL_SHARD)),
+                IntStream.range(0, shardLoops.size())
+                        .mapToObj(shard -> new NodeEnvironment.Loop(shardLoops.get(shard), network.getTransport(shard)))
+                        .toList(),
+                fileSystem,
+                dataDirectory);
+        return DataNode.start(environment, configuration.dataNode())
+                .thenApplyAsync(this::createServices, getControlLoop());
+    }
+
+    ClientListener openClientPort(CqlService cql) throws IOException {
+        return new ClientListener(
+                Sockets.createAddress(
+                        configuration.node().listenAddress(),
+                        configuration.cql().clientPort()),
+                configuration.client(),
+                tls,
+                threads,
+                cql);
+    }
+
+    private Services createServices(DataNode dataNode) {
+        network.setClusterId(dataNode.getCluster().getMetadata().getIdentity().id());
+        var requestMonitor = new RequestMonitor(
+                getControlLoop(),
+                threads.getShardLoops(),
+                dataNode.getDataServices(),
+                configuration.client().slowRequestThresholdNanos());
+        CqlService cql = CqlService.create(
+                configuration.cql(),
+                dataNode.getCluster(),
+                threads.getShardLoops(),
+                requestMonitor.getSamplingDataServices(),
+                authenticator,
+                requestMonitor);
+        return new Services(dataNode, requestMonitor, cql);
+    }
+
+    /** Stops all threads, which closes all sockets. */
+    @Override
+    public void close() {
+        threads.close();
+    }
+}

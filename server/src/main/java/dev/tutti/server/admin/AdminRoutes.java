@@ -1,0 +1,178 @@
+package dev.tutti.server.admin;
+
+import static io.netty.handler.codec.http.HttpResponseStatus.OK;
+import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.snapshot.SnapshotService;
+import dev.tutti.replication.verify.VerifyReport;
+import dev.tutti.server.admin.Route.Access;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.AdminEndpoint.Empty;
+import dev.tutti.server.api.AdminException;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.server.config.NodeOptions;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Binds the admin port's paths to a node. */
+final class AdminRoutes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AdminRoutes.class);
+
+    private final AdminTarget target;
+
+    private AdminRoutes(AdminTarget target) {
+        this.target = target;
+    }
+
+    static List<Route> createRoutes(AdminTarget target) {
+        var routes = new AdminRoutes(target);
+        return Stream.of(
+                        routes.createQueries(),
+                        routes.createCommands(),
+                        routes.createSnapshotCommands(),
+                        StatusPage.createRoutes())
+                .flatMap(List::stream)
+                .toList();
+    }
+
+    private List<Route> createQueries() {
+        return List.of(
+                new Route("/health/live", Access.PUBLIC, _ -> HttpReply.ofJson(Map.of("state", target.getState()))),
+                new Route(AdminClient.READINESS_PATH, Access.PUBLIC, _ -> reportReadiness()),
+                new Route("/metrics", Access.QUERY, _ -> reportMetrics()),
+                Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getMonitor().getClusterStatus()),
+                Route.ofEndpoint(AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
+                Route.ofEndpoint(
+                        AdminEndpoint.REQUESTS, _ -> target.getMonitor().getRequestReport()));
+    }
+
+    private List<Route> createCommands() {
+        return List.of(
+                Route.ofEndpoint(
+                        AdminEndpoint.VERIFY, _ -> target.getDataNode().verify().thenApply(AdminRoutes::convertReport)),
+                createCommand(AdminEndpoint.REPAIR, this::startRepair),
+                createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
+                createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),
+                createCommand(
+                        AdminEndpoint.TRUST_DISK, _ -> target.getDataNode().overrideReadReadiness()),
+                createCommand(AdminEndpoint.RECOVER_METADATA, _ -> getCluster().recoverMetadata()),
+                createCommand(
+                        AdminEndpoint.DECOMMISSION,
+                        _ -> getCluster()
+                                .propose(
+                                        new RingChange.Decommission(getCluster().getLocalNodeId()))),
+                createCommand(
+                        AdminEndpoint.REMOVE_NODE,
+                        request -> proposeForNode(request.address(), RingChange.RemoveNode::new)),
+                createCommand(
+                        AdminEndpoint.CANCEL_MOVE,
+                        request -> proposeForNode(request.address(), RingChange.CancelMove::new)),
+                createCommand(AdminEndpoint.DRAIN, _ -> {
+                    target.drain();
+                    return CompletableFuture.completedFuture(null);
+                }));
+    }
+
+    private List<Route> createSnapshotCommands() {
+        return List.of(
+                Route.ofEndpoint(
+                        AdminEndpoint.CATALOG,
+                        _ -> CompletableFuture.completedFuture(
+                                createSnapshotService().getCatalog())),
+                Route.ofEndpoint(
+                        AdminEndpoint.EXPORT_PAGE,
+                        request -> createSnapshotService().exportPage(request)),
+                createCommand(
+                        AdminEndpoint.BEGIN_RESTORE,
+                        request -> createSnapshotService().beginRestore(request)),
+                Route.ofEndpoint(
+                        AdminEndpoint.IMPORT_PAGE,
+                        request -> createSnapshotService().importPage(request).thenApply(_ -> new Empty())),
+                createCommand(
+                        AdminEndpoint.COMPLETE_RESTORE,
+                        request -> createSnapshotService().completeRestore(request)));
+    }
+
+    private SnapshotService createSnapshotService() {
+        DataNode node = target.getDataNode();
+        return new SnapshotService(
+                node.getCluster(),
+                node.getShard(0).loop(),
+                node.getDataServices().getFirst());
+    }
+
+    /** Commands change the node or the cluster, so each one is logged. */
+    private static <Q> Route createCommand(
+            AdminEndpoint<Q, Empty> endpoint, Function<Q, CompletableFuture<?>> operation) {
+        return Route.ofEndpoint(endpoint, request -> {
+            LOGGER.info("Running the admin command {}", endpoint.path());
+            return operation.apply(request).thenApply(_ -> new Empty());
+        });
+    }
+
+    private HttpReply reportReadiness() {
+        NodeState state = target.getState();
+        return state == NodeState.SERVING
+                ? HttpReply.ofJson(Map.of("state", state))
+                : HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
+    }
+
+    private HttpReply reportMetrics() {
+        var output = new ByteArrayOutputStream();
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+        try {
+            writer.write(output, target.getMonitor().getMetrics().join());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new HttpReply(OK, writer.getContentType(), output.toByteArray());
+    }
+
+    private CompletableFuture<?> startRepair(AdminEndpoint.RepairRequest request) {
+        CompletableFuture<?> repair = target.getDataNode().repair(request.isFull());
+        if (request.awaitsCompletion()) {
+            return repair;
+        }
+        var _ = repair.exceptionally(failure -> {
+            LOGGER.warn("The requested repair failed: {}", failure.getMessage());
+            return null;
+        });
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<?> proposeForNode(String host, IntFunction<RingChange> createChange) {
+        NodeInfo node = getCluster().getMetadata().getNodeByAddress(NodeOptions.resolveAddress("address", host));
+        if (node == null) {
+            throw new AdminException("no member has address=" + host);
+        }
+        return getCluster().propose(createChange.apply(node.id()));
+    }
+
+    private ClusterService getCluster() {
+        return target.getDataNode().getCluster();
+    }
+
+    private static AdminEndpoint.VerifyResult convertReport(VerifyReport report) {
+        return new AdminEndpoint.VerifyResult(
+                report.isIdentical(),
+                report.rowCount(),
+                report.differenceCount(),
+                report.differences(),
+                report.failures());
+    }
+}

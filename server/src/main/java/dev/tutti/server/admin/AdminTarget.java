@@ -1,0 +1,19 @@
+package dev.tutti.server.admin;
+
+import dev.tutti.replication.DataNode;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.server.monitoring.NodeMonitor;
+
+/** The node that the admin port serves. Thread-safe. */
+public interface AdminTarget {
+    NodeState getState();
+
+    /** @throws dev.tutti.server.api.AdminException if the node has not joined its cluster yet */
+    DataNode getDataNode();
+
+    /** @throws dev.tutti.server.api.AdminException if the node has not joined its cluster yet */
+    NodeMonitor getMonitor();
+
+    /** Turns clients away, and blocks until their requests are answered. */
+    void drain();
+}

@@ -1,0 +1,8 @@
+package dev.tutti.server.config;
+
+/**
+ * Hinted handoff.
+ *
+ * @param maxBytes the memory for hints on each shard
+ */
+public record HintSettings(boolean isEnabled, long maxBytes) {}

@@ -1,0 +1,58 @@
+package dev.tutti.server.config;
+
+import dev.tutti.cql.CqlSettings;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.storage.StorageSettings;
+
+/**
+ * Derives the default memory limits from the heap. They sum to about 60% of it at most, because a concurrent collector
+ * stalls allocation unless it has room to work in.
+ */
+record MemoryBudget(long heapBytes, int shardCount) {
+    private static final double STORAGE_SHARE = 0.4;
+    private static final double HINT_SHARE = 0.04;
+    private static final double STATEMENT_CACHE_SHARE = 0.02;
+
+    /** Counted twice: for requests as the client sent them, and for the mutations made from them. */
+    private static final double IN_FLIGHT_SHARE = 0.06;
+
+    StorageSettings createStorageSettings(int rangeCount) {
+        return StorageSettings.createDefault(rangeCount, computeShardBytes(STORAGE_SHARE));
+    }
+
+    long computeHintBytes() {
+        return Math.min(RequestSettings.DEFAULT.maxHintBytes(), computeShardBytes(HINT_SHARE));
+    }
+
+    RequestSettings createRequestSettings(long maxHintBytes) {
+        RequestSettings base = RequestSettings.DEFAULT;
+        return new RequestSettings(
+                base.timeout(),
+                base.minHedgeDelay(),
+                base.maxInFlightCount(),
+                limitInFlightBytes(base.maxInFlightBytes()),
+                maxHintBytes);
+    }
+
+    CqlSettings createCqlSettings() {
+        CqlSettings base = CqlSettings.DEFAULTS;
+        return new CqlSettings(
+                base.clientPort(),
+                base.maxRequestBytes(),
+                base.maxUnauthenticatedBytes(),
+                base.maxInFlightRequestsPerShard(),
+                limitInFlightBytes(base.maxInFlightBytesPerShard()),
+                base.maxPageBytes(),
+                Math.min(base.statementCacheBytes(), (long) (heapBytes * STATEMENT_CACHE_SHARE)));
+    }
+
+    /** The result always admits one request of the largest size. */
+    private long limitInFlightBytes(long maxBytes) {
+        return Math.clamp(
+                computeShardBytes(IN_FLIGHT_SHARE), CqlSettings.DEFAULTS.maxRequestBytes() * 5L / 4, maxBytes);
+    }
+
+    private long computeShardBytes(double heapShare) {
+        return (long) (heapBytes * heapShare / shardCount);
+    }
+}

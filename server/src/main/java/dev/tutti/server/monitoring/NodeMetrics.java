@@ -1,0 +1,194 @@
+package dev.tutti.server.monitoring;
+
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
+import dev.tutti.replication.request.RequestStatistics;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.storage.StorageStatistics;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+import org.HdrHistogram.Histogram;
+
+/** Names a node's figures for Prometheus. */
+final class NodeMetrics {
+    private static final String PREFIX = "tutti_";
+    private static final long[] LATENCY_BOUNDS_MICROS = {
+        250, 500, 1_000, 2_000, 3_000, 5_000, 10_000, 15_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 2_500_000
+    };
+
+    private final NodeSnapshot node;
+    private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+
+    private NodeMetrics(NodeSnapshot node) {
+        this.node = node;
+    }
+
+    static MetricSnapshots collect(NodeSnapshot node, RequestTally requests) {
+        var collector = new NodeMetrics(node);
+        collector.addLatencies(requests);
+        collector.addErrors(requests);
+        collector.addProcessMetrics();
+        collector.addClusterMetrics();
+        collector.addCoordinatorMetrics();
+        collector.addConvergenceMetrics();
+        collector.addStorageMetrics();
+        return collector.metrics.build();
+    }
+
+    private void addLatencies(RequestTally requests) {
+        HistogramSnapshot.Builder histogram = HistogramSnapshot.builder()
+                .name(PREFIX + "request_duration_seconds")
+                .help("Time from receiving a statement to answering it");
+        for (RequestKind kind : RequestKind.values()) {
+            histogram.dataPoint(HistogramDataPointSnapshot.builder()
+                    .labels(createLabel("kind", kind))
+                    .classicHistogramBuckets(createBuckets(requests.getLatencyMicros(kind)))
+                    .sum(requests.getTotalNanos(kind) / 1e9)
+                    .build());
+        }
+        metrics.metricSnapshot(histogram.build());
+    }
+
+    private static ClassicHistogramBuckets createBuckets(Histogram latencyMicros) {
+        ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+        long previousCount = 0;
+        for (long boundMicros : LATENCY_BOUNDS_MICROS) {
+            long count = latencyMicros.getCountBetweenValues(0, boundMicros);
+            buckets.bucket(boundMicros / 1e6, count - previousCount);
+            previousCount = count;
+        }
+        return buckets.bucket(Double.POSITIVE_INFINITY, latencyMicros.getTotalCount() - previousCount)
+                .build();
+    }
+
+    private void addErrors(RequestTally requests) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + "request_errors").help("Statements answered with an error");
+        for (ErrorCode error : ErrorCode.values()) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(createLabel("error", error))
+                    .value((double) requests.getErrorCount(error))
+                    .build());
+        }
+        metrics.metricSnapshot(counter.build());
+    }
+
+    private void addProcessMetrics() {
+        Runtime runtime = Runtime.getRuntime();
+        Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+        addGauge("serving", "1 if the node accepts clients", node.state() == NodeState.SERVING ? 1 : 0);
+        addGauge("uptime_seconds", "Time since the node joined its cluster", node.uptimeSeconds());
+        addGauge("client_connections", "Open CQL connections", node.clientConnectionCount());
+        addGauge("heap_used_bytes", "Heap in use, garbage included", runtime.totalMemory() - runtime.freeMemory());
+        addGauge("heap_max_bytes", "The heap's limit", runtime.maxMemory());
+        addGauge("disk_usable_bytes", "Free space on the data directory's disk", node.usableDiskBytes());
+        addCounter("cpu_seconds", "CPU time of the process", cpuTime.toMillis() / 1e3);
+        node.certificateExpiry()
+                .ifPresent(expiry -> addGauge(
+                        "certificate_expiry_timestamp_seconds", "When node.pem expires", expiry.getEpochSecond()));
+    }
+
+    private void addClusterMetrics() {
+        var cluster = node.cluster();
+        long downCount = cluster.members().stream()
+                .filter(member -> member.status() == NodeStatus.DOWN)
+                .count();
+        addGauge("cluster_nodes", "Members of the cluster", cluster.members().size());
+        addGauge("cluster_down_nodes", "Members that this node considers down", downCount);
+        addGauge("metadata_epoch", "The latest epoch on this node", cluster.epoch());
+        addGauge("moving_ranges", "Ranges whose replicas are changing", cluster.movingRangeCount());
+        addGauge("clock_trusted", "1 if the clock agrees with the peers'", cluster.isClockTrusted() ? 1 : 0);
+        addGauge("clock_offset_seconds", "The clock minus the peers' median", cluster.clockOffsetMicros() / 1e6);
+    }
+
+    private void addCoordinatorMetrics() {
+        addGauge("in_flight_requests", "Requests waiting for replicas", sumRequests(RequestStatistics::inFlightCount));
+        addCounter("hedged_reads", "Reads sent to a further replica", sumRequests(RequestStatistics::hedgedReadCount));
+        addCounter("read_repairs", "Replicas that a read repaired", sumRequests(RequestStatistics::repairedReadCount));
+        addGauge("hint_bytes", "Memory held by undelivered hints", sumRequests(RequestStatistics::hintBytes));
+        addCounter("hints_stored", "Writes kept for a replica", sumRequests(RequestStatistics::storedHintCount));
+        addCounter("hints_delivered", "Hints delivered", sumRequests(RequestStatistics::deliveredHintCount));
+        addCounter("hints_dropped", "Hints left to anti-entropy", sumRequests(RequestStatistics::droppedHintCount));
+    }
+
+    private void addConvergenceMetrics() {
+        addGauge("repair_lag_seconds", "Age of the lowest range watermark", node.getRepairLagMillis() / 1e3);
+        addGauge("unready_ranges", "Ranges for which this node answers no reads", node.getUnreadyRangeCount());
+        addCounter("repair_rounds", "Anti-entropy rounds", sumRepair(Counters::roundCount));
+        addCounter("repair_scanned_bytes", "Row bytes read for repair", sumRepair(Counters::scannedBytes));
+        addCounter("repair_sent_row_bytes", "Compressed rows sent", sumRepair(Counters::sentRowBytes));
+        addCounter("repair_sent_digest_bytes", "Hashes sent", sumRepair(Counters::sentDigestBytes));
+        addCounter("repair_received_rows", "Rows received by repair and moves", sumRepair(Counters::receivedRowCount));
+        addCounter("audit_repaired_rows", "Confirmed rows found missing", sumRepair(Counters::auditRepairedRowCount));
+    }
+
+    private void addStorageMetrics() {
+        addGauge("storage_files", "Sorted files", sumStorage(StorageStatistics::fileCount));
+        addGauge("storage_file_bytes", "Size of the sorted files", sumStorage(StorageStatistics::fileBytes));
+        addGauge("storage_log_bytes", "Size of the live log", sumStorage(StorageStatistics::logBytes));
+        addGauge("memtable_bytes", "Heap held by memtables", sumStorage(StorageStatistics::memtableBytes));
+        addGauge("cache_bytes", "Heap held by cached partitions", sumStorage(StorageStatistics::partitionCacheBytes));
+        addGauge("index_bytes", "Heap held by indexes and filters", sumStorage(StorageStatistics::indexBytes));
+        addGauge("compaction_debt_bytes", "Files due to be merged", sumStorage(StorageStatistics::compactionDebtBytes));
+        addGauge("tombstones", "Rows in files that wait to be purged", sumStorage(StorageStatistics::tombstoneCount));
+        addCounter("storage_writes", "Replica writes", sumStorage(StorageStatistics::writeCount));
+        addCounter("storage_refused_writes", "Writes refused", sumStorage(StorageStatistics::refusedWriteCount));
+        addCounter("storage_syncs", "Log syncs", sumStorage(StorageStatistics::syncCount));
+        addCounter("storage_written_bytes", "Size of the logged writes", sumStorage(StorageStatistics::writtenBytes));
+        addCounter("storage_flushed_bytes", "Written by flushes", sumStorage(StorageStatistics::flushedBytes));
+        addCounter("storage_compacted_bytes", "Written by compaction", sumStorage(StorageStatistics::compactedBytes));
+        addCounter("storage_reads", "Replica reads", sumStorage(StorageStatistics::readCount));
+        addCounter("storage_cache_hits", "Reads served from memory", sumStorage(StorageStatistics::cacheHitCount));
+        addCounter(
+                "storage_disk_reads", "Reads that waited for the disk", sumStorage(StorageStatistics::diskReadCount));
+        addCounter("storage_read_blocks", "Blocks read by reads", sumStorage(StorageStatistics::readBlockCount));
+    }
+
+    private long sumRequests(ToLongFunction<RequestStatistics> value) {
+        return node.sumShards(shard -> value.applyAsLong(shard.requests()));
+    }
+
+    private long sumRepair(ToLongFunction<Counters> value) {
+        return node.sumShards(shard -> value.applyAsLong(shard.convergence().counters()));
+    }
+
+    private long sumStorage(ToLongFunction<StorageStatistics> value) {
+        return node.sumShards(shard -> value.applyAsLong(shard.storage()));
+    }
+
+    private void addGauge(String name, String help, Number value) {
+        metrics.metricSnapshot(GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(GaugeDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
+                .build());
+    }
+
+    private void addCounter(String name, String help, Number value) {
+        metrics.metricSnapshot(CounterSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(CounterDataPointSnapshot.builder()
+                        .value(value.doubleValue())
+                        .build())
+                .build());
+    }
+
+    private static Labels createLabel(String name, Enum<?> value) {
+        return Labels.of(name, value.name().toLowerCase(Locale.ROOT));
+    }
+}

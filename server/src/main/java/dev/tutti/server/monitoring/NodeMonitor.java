@@ -1,0 +1,135 @@
+package dev.tutti.server.monitoring;
+
+import dev.tutti.cluster.ClusterStatus.Member;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.DataNode;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.NodeReport;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.RequestReport;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the questions of operators about this node and its cluster. Thread-safe; it works on the control loop. */
+public final class NodeMonitor {
+    /** The request is the caller's epoch, which only gives the call a body. */
+    private static final RpcMethod<Long, NodeReport> GET_REPORT =
+            new RpcMethod<>("monitoring.report", Long.class, NodeReport.class);
+
+    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+    /** The facts that only the server around the data node knows. Thread-safe and non-blocking. */
+    public interface ServerFacts {
+        NodeState getState();
+
+        long getUsableDiskBytes();
+
+        int getClientConnectionCount();
+
+        Optional<Instant> getCertificateExpiry();
+    }
+
+    private final EventLoop loop;
+    private final DataNode node;
+    private final RequestMonitor requests;
+    private final ServerFacts server;
+    private final long startNanos = System.nanoTime();
+
+    /** Callers share the collection in progress, so that many open status pages cost the cluster no more than one. */
+    private @Nullable CompletableFuture<ClusterStatus> latestCollection;
+
+    public NodeMonitor(EventLoop controlLoop, DataNode node, RequestMonitor requests, ServerFacts server) {
+        loop = controlLoop;
+        this.node = node;
+        this.requests = requests;
+        this.server = server;
+    }
+
+    /** Starts to measure requests, and to answer the other nodes. */
+    public void start() {
+        loop.execute(() -> {
+            requests.start();
+            node.getControlRpc().register(GET_REPORT, (_, _) -> getNodeReport());
+        });
+    }
+
+    public CompletableFuture<NodeReport> getNodeReport() {
+        return takeSnapshot().thenApply(NodeSnapshot::createReport);
+    }
+
+    public CompletableFuture<MetricSnapshots> getMetrics() {
+        return takeSnapshot().thenApplyAsync(snapshot -> NodeMetrics.collect(snapshot, requests.getTotal()), loop);
+    }
+
+    public CompletableFuture<RequestReport> getRequestReport() {
+        return CompletableFuture.supplyAsync(
+                () -> requests.createReport(node.getCluster().getMetadata()), loop);
+    }
+
+    /** Asks all live members at once. A member that does not answer in time appears without a report. */
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        return Futures.callOn(loop, () -> {
+            if (latestCollection == null || latestCollection.isDone()) {
+                latestCollection = collectClusterStatus();
+            }
+            return latestCollection;
+        });
+    }
+
+    private CompletableFuture<ClusterStatus> collectClusterStatus() {
+        String address = node.getControlRpc().getLocalEndpoint().address();
+        return node.getCluster()
+                .getStatus()
+                .thenComposeAsync(
+                        view -> Futures.collect(view.members().stream()
+                                        .map(member -> queryMember(member, view.epoch()))
+                                        .toList())
+                                .thenApply(members -> StatusSummarizer.summarize(address, view.epoch(), members)),
+                        loop);
+    }
+
+    private CompletableFuture<MemberStatus> queryMember(Member member, long epoch) {
+        if (member.status() == NodeStatus.DOWN) {
+            return CompletableFuture.completedFuture(describeMember(member, null));
+        }
+        return node.getControlRpc()
+                .call(Endpoint.ofControl(member.address()), GET_REPORT, epoch, REPORT_TIMEOUT_NANOS)
+                .handle((report, _) -> describeMember(member, report));
+    }
+
+    private static MemberStatus describeMember(Member member, @Nullable NodeReport report) {
+        return new MemberStatus(
+                member.address(),
+                member.rack(),
+                member.state().name(),
+                member.status() != NodeStatus.DOWN,
+                member.ownership(),
+                report);
+    }
+
+    private CompletableFuture<NodeSnapshot> takeSnapshot() {
+        return node.getStatus()
+                .thenCombineAsync(
+                        node.getCluster().getStatus(),
+                        (shards, cluster) -> new NodeSnapshot(
+                                server.getState(),
+                                TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
+                                requests.getRequestsPerSecond(),
+                                requests.getP99Micros(),
+                                shards,
+                                cluster,
+                                server.getUsableDiskBytes(),
+                                server.getClientConnectionCount(),
+                                server.getCertificateExpiry()),
+                        loop);
+    }
+}

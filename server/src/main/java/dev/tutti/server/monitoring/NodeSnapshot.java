@@ -1,0 +1,113 @@
+package dev.tutti.server.monitoring;
+
+import dev.tutti.cluster.ClusterStatus;
+import dev.tutti.replication.ShardStatus;
+import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.server.api.NodeReport;
+import dev.tutti.server.api.NodeState;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/** Everything that a node knows about itself at one time, from which reports and metrics are derived. */
+record NodeSnapshot(
+        NodeState state,
+        long uptimeSeconds,
+        long requestsPerSecond,
+        long p99Micros,
+        List<ShardStatus> shards,
+        ClusterStatus cluster,
+        long usableDiskBytes,
+
+        int clientConnectionCount,
+        Optional<Instant> certificateExpiry) {
+    private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
+    private static final int MAX_WARNING_COUNT = 8;
+
+    long sumShards(ToLongFunction<ShardStatus> value) {
+        return shards.stream().mapToLong(value).sum();
+    }
+
+    long getRepairLagMillis() {
+        return shards.stream()
+                .mapToLong(shard -> shard.convergence().watermarkLagMillis())
+                .max()
+                .orElse(0);
+    }
+
+    long getHintCount() {
+        return sumShards(shard -> shard.requests().storedHintCount()
+                - shard.requests().deliveredHintCount()
+                - shard.requests().droppedHintCount());
+    }
+
+    int getUnreadyRangeCount() {
+        return getUnreadyRanges().stream()
+                .mapToInt(ConvergenceStatus.UnreadyRanges::rangeCount)
+                .sum();
+    }
+
+    NodeReport createReport() {
+        return new NodeReport(
+                state,
+                uptimeSeconds,
+                requestsPerSecond,
+                p99Micros,
+                shards.stream()
+                        .mapToLong(shard -> shard.convergence().minWatermarkMicros())
+                        .min()
+                        .orElse(0),
+                getRepairLagMillis(),
+                getHintCount(),
+                sumShards(shard -> shard.storage().tombstoneCount()),
+                sumShards(shard -> shard.storage().fileBytes() + shard.storage().memtableBytes()),
+                sumShards(shard -> shard.storage().compactionDebtBytes()),
+                usableDiskBytes,
+                cluster.clockOffsetMicros(),
+                getUnreadyRangeCount(),
+                NodeReport.Move.combineByKeyspace(shards.stream()
+                        .flatMap(shard -> shard.convergence().moves().stream())
+                        .map(move -> new NodeReport.Move(
+                                move.keyspace(),
+                                move.completedRangeCount(),
+                                move.totalRangeCount(),
+                                move.receivedBytes(),
+                                move.remainingSeconds()))),
+                findWarnings().stream().distinct().limit(MAX_WARNING_COUNT).toList());
+    }
+
+    private List<ConvergenceStatus.UnreadyRanges> getUnreadyRanges() {
+        return shards.stream()
+                .flatMap(shard -> shard.convergence().unreadyRanges().stream())
+                .toList();
+    }
+
+    /** The texts name no node and no count, so that the cluster's status can group equal ones. */
+    private List<String> findWarnings() {
+        var warnings = new ArrayList<String>();
+        if (shards.stream().anyMatch(shard -> shard.storage().isDiskFull())) {
+            warnings.add("the disk is full, so writes are refused; free space or add nodes");
+        }
+        if (!cluster.isClockTrusted()) {
+            warnings.add("the clock disagrees with the peers' or is not measured yet, so requests are refused; check"
+                    + " NTP");
+        }
+        if (cluster.isAcceptorFenced()) {
+            warnings.add("does not vote on metadata until its peers have confirmed its disk");
+        }
+        if (sumShards(shard -> shard.convergence().counters().auditRepairedRowCount()) > 0) {
+            warnings.add("the audit repaired rows that were lost after being confirmed; check the disks");
+        }
+        certificateExpiry
+                .filter(expiry -> expiry.isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD)))
+                .ifPresent(_ -> warnings.add("the TLS certificate expires within " + CERTIFICATE_WARNING_PERIOD.toDays()
+                        + " days; renew it with `tutti init`"));
+        getUnreadyRanges()
+                .forEach(ranges ->
+                        warnings.add("ranges of " + ranges.keyspace() + " answer no reads: " + ranges.reason()));
+        return warnings;
+    }
+}

@@ -1,0 +1,79 @@
+package dev.tutti.server.monitoring;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Passes requests on, and keeps a uniform sample of the partitions that they address. Confined to one shard's loop. */
+final class PartitionSampler implements DataService {
+    /** Enough to tell a partition with 1% of the requests from the rest. */
+    private static final int MAX_SAMPLE_SIZE = 1024;
+
+    record Partition(int tableId, long token) {}
+
+    /** @param requestCount the number of requests that partitions was drawn from */
+    record Sample(List<Partition> partitions, long requestCount) {}
+
+    private final DataService delegate;
+    private final RandomGenerator random;
+    private List<Partition> partitions = new ArrayList<>();
+    private long requestCount;
+
+    PartitionSampler(DataService delegate, RandomGenerator random) {
+        this.delegate = delegate;
+        this.random = random;
+    }
+
+    /** Returns the sample since the previous call. */
+    Sample takeSample() {
+        var sample = new Sample(partitions, requestCount);
+        partitions = new ArrayList<>();
+        requestCount = 0;
+        return sample;
+    }
+
+    /** Reservoir sampling. */
+    private void recordAccess(PartitionKey key) {
+        if (requestCount++ < MAX_SAMPLE_SIZE) {
+            partitions.add(new Partition(key.tableId(), key.token()));
+            return;
+        }
+        long index = Math.unsignedMultiplyHigh(random.nextLong(), requestCount);
+        if (index < MAX_SAMPLE_SIZE) {
+            partitions.set((int) index, new Partition(key.tableId(), key.token()));
+        }
+    }
+
+    @Override
+    public long generateTimestamp() {
+        return delegate.generateTimestamp();
+    }
+
+    @Override
+    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        recordAccess(mutation.key());
+        delegate.write(mutation, consistency, callback);
+    }
+
+    @Override
+    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        recordAccess(command.key());
+        delegate.read(command, consistency, callback);
+    }
+
+    @Override
+    public void listPartitions(
+            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        delegate.listPartitions(command, consistency, callback);
+    }
+}
