@@ -57,7 +57,7 @@ insert
 
 update: UPDATE tableName using? SET assignment (',' assignment)* where condition?;
 
-assignment: cellTarget operator=('=' | '+=' | '-=') expression;
+assignment: cellTarget operator=('=' | '+=' | '-=') expression counterDelta=INTEGER?;
 
 delete: DELETE (cellTarget (',' cellTarget)*)? FROM tableName using? where condition?;
 

@@ -23,6 +23,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.system.SystemTables;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
+    private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final String COMPRESSION_OPTION = "COMPRESSION";
     private static final String CQL_VERSION_OPTION = "CQL_VERSION";
     private static final String LZ4 = "lz4";
@@ -62,7 +64,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         responses = new ResponseWriter(channel);
         decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
         session = new Session(shard, responses);
-        subscriber = new EventBroadcaster.Subscriber(shard.getLoop(), responses);
+        subscriber = new EventBroadcaster.Subscriber(shard.getLoop(), responses, this::closeIfIdle);
     }
 
     @Override
@@ -97,7 +99,25 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     @Override
     public void handleRefusal(int streamId, CqlException error, boolean isFatal) {
         responses.writeError(streamId, error);
-        if (isFatal && !responses.isClosed()) {
+        if (isFatal) {
+            closeChannel();
+        }
+    }
+
+    /** Closes the connection as soon as it has no request in flight, unless it has ever carried reads or writes. */
+    private void closeIfIdle() {
+        if (responses.isClosed() || session.hasAccessedData()) {
+            return;
+        }
+        if (getInFlightCount() == 0) {
+            closeChannel();
+        } else {
+            shard.getLoop().schedule(IDLE_POLL_NANOS, this::closeIfIdle);
+        }
+    }
+
+    private void closeChannel() {
+        if (!responses.isClosed()) {
             close();
             channel.closeAfterFlush();
         }

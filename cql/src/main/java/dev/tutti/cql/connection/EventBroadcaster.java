@@ -4,6 +4,7 @@ import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.EventLoop;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; changes arrive on the control loop.
  */
 final class EventBroadcaster {
-    /** A connection's output, which may be written only on loop. */
-    record Subscriber(EventLoop loop, ResponseWriter responses) {}
+    /** A connection's output, and the action that closes it; both may be used only on loop. */
+    record Subscriber(EventLoop loop, ResponseWriter responses, Runnable closeIfIdle) {}
 
     private enum EventType {
         TOPOLOGY_CHANGE,
@@ -41,9 +42,13 @@ final class EventBroadcaster {
     private final Map<Subscriber, Set<EventType>> typesBySubscriber = new ConcurrentHashMap<>();
     private ClusterMetadata metadata;
 
+    /** The tokens when no range last moved. */
+    private Map<Integer, List<Long>> settledTokens;
+
     EventBroadcaster(ClusterMetadata metadata, int clientPort) {
         this.metadata = metadata;
         this.clientPort = clientPort;
+        settledTokens = metadata.computeAdvertisedTokens();
     }
 
     void subscribe(Subscriber subscriber, List<String> typeNames) {
@@ -78,6 +83,25 @@ final class EventBroadcaster {
         if (Catalog.getSchemaEpoch(previous) != Catalog.getSchemaEpoch(next)) {
             broadcastSchemaChanges(listSchemaObjects(previous), listSchemaObjects(next));
         }
+        if (next.countRanges(ReplicaSet::isMoving) == 0) {
+            handleSettledRing(next.computeAdvertisedTokens());
+        }
+    }
+
+    /**
+     * A join or departure changes the tokens of other nodes too, and no event makes all drivers read those again. They
+     * do so after reconnecting their control connection, which is the one that has registered.
+     */
+    private void handleSettledRing(Map<Integer, List<Long>> tokens) {
+        if (tokens.equals(settledTokens)) {
+            return;
+        }
+        settledTokens = tokens;
+        typesBySubscriber.forEach((subscriber, types) -> {
+            if (types.contains(EventType.TOPOLOGY_CHANGE)) {
+                subscriber.loop().execute(subscriber.closeIfIdle());
+            }
+        });
     }
 
     /** Announces the nodes that are advertised in second, but not or under another address in first. */

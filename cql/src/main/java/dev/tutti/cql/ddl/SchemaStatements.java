@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultKind;
 import dev.tutti.cql.parser.CqlParser.AddColumnsContext;
 import dev.tutti.cql.parser.CqlParser.AlterKeyspaceContext;
@@ -48,11 +49,11 @@ public final class SchemaStatements {
     }
 
     public Plan compileCreateKeyspace(CreateKeyspaceContext statement) {
-        String name = checkName(Syntax.getName(statement.identifier()));
+        String name = checkName(Syntax.getName(statement.identifier()), ErrorCode.INVALID);
         Replication replication = KeyspaceOptions.parse(
                 statement.property(), compilation.getCatalog().getDataCenter());
         if (replication == null) {
-            throw CqlException.configuration("Missing mandatory option 'replication'");
+            throw CqlException.invalid("Missing mandatory option 'replication'");
         }
         return createPlan(
                 new SchemaChange.CreateKeyspace(name, replication),
@@ -66,7 +67,11 @@ public final class SchemaStatements {
         Replication replication = KeyspaceOptions.parse(
                 statement.property(), compilation.getCatalog().getDataCenter());
         if (replication == null) {
-            throw CqlException.unsupported("ALTER KEYSPACE without the option 'replication'");
+            // The only other option, durable_writes, is always true.
+            if (statement.ifExists() == null) {
+                compilation.getCatalog().checkKeyspaceExists(name);
+            }
+            return Request::completeWithVoid;
         }
         return createPlan(
                 new SchemaChange.AlterKeyspace(name, replication),
@@ -86,7 +91,7 @@ public final class SchemaStatements {
 
     public Plan compileCreateTable(CreateTableContext statement) {
         SchemaEvent event = createTableEvent(SchemaEvent.Type.CREATED, statement.tableName());
-        String name = checkName(Syntax.getName(statement.tableName().name));
+        String name = checkName(Syntax.getName(statement.tableName().name), ErrorCode.CONFIG_ERROR);
         TableDefinition definition = TableDefinition.parse(statement);
         TableOptionChanges options = TableOptionChanges.parse(statement.tableOption().stream()
                 .map(TableOptionContext::property)
@@ -181,9 +186,9 @@ public final class SchemaStatements {
         return statement.getRuleContext(IfExistsContext.class, 0) == null ? null : Reason.NOT_FOUND;
     }
 
-    private static String checkName(String name) {
+    private static String checkName(String name, ErrorCode errorCode) {
         if (!OBJECT_NAME.matcher(name).matches()) {
-            throw CqlException.configuration("A name must have 1 to 48 letters, digits and underscores: " + name);
+            throw new CqlException(errorCode, "A name must have 1 to 48 letters, digits and underscores: " + name);
         }
         return name;
     }

@@ -64,6 +64,7 @@ public final class Request {
     public void describe(RequestKind newKind, String newDescription) {
         kind = newKind;
         description = newDescription;
+        session.noteRequest(newKind);
     }
 
     public Session getSession() {

@@ -3,6 +3,7 @@ package dev.tutti.cql.execution;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,7 @@ public final class Session {
     private final ResponseWriter responses;
     private @Nullable String keyspaceName;
     private int inFlightCount;
+    private boolean hasAccessedData;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -52,6 +54,15 @@ public final class Session {
     void addInFlightCount(int delta) {
         inFlightCount += delta;
         shard.addInFlightCount(delta);
+    }
+
+    /** Returns whether the connection has carried a read or write of a table other than the system tables. */
+    public boolean hasAccessedData() {
+        return hasAccessedData;
+    }
+
+    void noteRequest(RequestKind kind) {
+        hasAccessedData |= kind != RequestKind.OTHER;
     }
 
     /** Limits the client to the rights that the role has at each later request. */

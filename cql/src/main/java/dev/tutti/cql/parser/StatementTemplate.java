@@ -68,9 +68,9 @@ public record StatementTemplate(String text, List<Literal> literals) {
             return end > 0 ? end : -1;
         }
         boolean isNumber = isNumberStart(statement, start);
-        if (!isNumber && !isWordCharacter(first)) {
+        if (!isNumber && (first == '_' || !isWordCharacter(first))) {
             boolean isComment = first == '/' || (first == '-' && getChar(statement, start + 1) == '-');
-            return isComment || first == '?' || first == '$' || first > '~' ? -1 : start + 1;
+            return isComment || "?$_".indexOf(first) >= 0 || first > '~' ? -1 : start + 1;
         }
         int end = isUuid(statement, start) ? start + UUID_LENGTH : start + 1;
         while (isWordCharacter(getChar(statement, end)) || (isNumber && getChar(statement, end) == '.')) {

@@ -37,7 +37,7 @@ public final class TypeResolver {
         return switch (name) {
             case "frozen" -> {
                 if (first instanceof NativeType) {
-                    throw CqlException.invalid("frozen<> is only allowed on collections and tuples, not on " + first);
+                    throw CqlException.syntax("frozen<> is only allowed on collections and tuples, not on " + first);
                 }
                 yield requireSyntax(parameterCount == 1, syntax, first);
             }

@@ -35,11 +35,17 @@ public final class SelectCompiler {
         TermCompiler terms = compilation.createTermCompiler(table);
         Selection selection = Selection.compile(terms, select);
         Restrictions restrictions = RestrictionCompiler.compile(terms, select.where());
+        if (select.star == null && selection.hasOnlyStaticColumns() && restrictions.hasClusteringRelation()) {
+            throw CqlException.invalid("Cannot restrict clustering columns when selecting only static columns");
+        }
         Term perPartitionLimit = compileLimit(terms, select.perPartitionLimit, "[per_partition_limit]");
-        if (perPartitionLimit != null && (select.DISTINCT() != null || selection.hasCount())) {
-            throw CqlException.invalid("PER PARTITION LIMIT is not allowed with DISTINCT or COUNT");
+        boolean isSorted = select.ORDER() != null && restrictions.hasPartitionKeyIn();
+        if ((select.DISTINCT() != null || selection.hasCount()) && (perPartitionLimit != null || isSorted)) {
+            throw CqlException.invalid(
+                    "DISTINCT and COUNT allow neither PER PARTITION LIMIT nor ORDER BY over several partitions");
         }
         if (select.DISTINCT() != null) {
+
             checkDistinct(table, selection, restrictions);
             perPartitionLimit = new Term.Constant(Values.ofInt(1));
         }

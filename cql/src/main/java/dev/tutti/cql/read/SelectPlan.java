@@ -86,17 +86,19 @@ final class SelectPlan implements Plan {
         int rowLimit = evaluateLimit(limit, request);
         int partitionRowLimit = evaluateLimit(perPartitionLimit, request);
         List<RowSlice> slices = restrictions.evaluateSlices(request);
+
         byte[] encodedState = request.getOptions().pagingState();
         PagingState state = encodedState == null ? null : PagingState.decode(encodedState, table);
         int pageSize = request.getOptions().pageSize();
+        if (ordering.sortColumnCount() > 0 && pageSize > 0 && pageSize < NO_LIMIT) {
+            throw CqlException.invalid(
+                    "Cannot page a query with both ORDER BY and IN on the partition key; disable paging");
+        }
         RowCollector collector;
         if (hasCount) {
             collector = new RowCollector.Count(request, selection);
         } else if (ordering.sortColumnCount() > 0) {
-            if (pageSize > 0 && rowLimit > pageSize) {
-                throw CqlException.invalid("Cannot page a query with both ORDER BY and IN on the partition key;"
-                        + " add a LIMIT within the page size, or disable paging");
-            }
+
             partitionRowLimit = Math.min(partitionRowLimit, rowLimit);
             collector = new RowCollector.Sorted(request, selection, ordering, rowLimit);
         } else {

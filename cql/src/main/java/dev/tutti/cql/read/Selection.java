@@ -1,5 +1,6 @@
 package dev.tutti.cql.read;
 
+import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.ColumnSpec;
@@ -82,6 +83,13 @@ record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedCo
             throw CqlException.invalid("Cannot infer the type of selector " + text + "; add a type hint such as (int)");
         }
         return term;
+    }
+
+    /** Returns whether the selectors read static columns, and besides them only the partition key. */
+    boolean hasOnlyStaticColumns() {
+        return referencedColumns.stream().anyMatch(Column::isStatic)
+                && referencedColumns.stream()
+                        .allMatch(column -> column.isStatic() || column.kind() == ColumnKind.PARTITION_KEY);
     }
 
     boolean hasCount() {

@@ -89,10 +89,15 @@ public final class RestrictionCompiler {
                 throw CqlException.invalid("A multi-column relation needs consecutive clustering columns: " + columns);
             }
         }
-        Term term = operator == Restriction.Operator.IN
-                ? compileAlternatives(relation.inValues(), columns, isTuple)
-                : compileValue(relation.expression(), columns, isTuple);
-        add(new Restriction(columns, isTuple, operator, term));
+        InValuesContext alternatives = relation.inValues();
+        if (alternatives == null) {
+            add(new Restriction(columns, isTuple, operator, compileValue(relation.expression(), columns, isTuple)));
+        } else if (alternatives.expression().size() == 1) {
+            Term term = compileValue(alternatives.expression(0), columns, isTuple);
+            add(new Restriction(columns, isTuple, Restriction.Operator.EQUAL, term));
+        } else {
+            add(new Restriction(columns, isTuple, operator, compileAlternatives(alternatives, columns, isTuple)));
+        }
     }
 
     private void addTokenRelation(

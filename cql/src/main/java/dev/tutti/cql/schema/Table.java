@@ -42,7 +42,6 @@ public final class Table {
                         column.isDescending()))
                 .sorted(Comparator.comparing(Column::kind)
                         .thenComparingInt(Column::position)
-                        .thenComparing(column -> column.type().isMultiCell())
                         .thenComparing(column -> Values.ofText(column.name()), Arrays::compareUnsigned))
                 .toList();
         columns.forEach(column -> columnsByName.put(column.name(), column));

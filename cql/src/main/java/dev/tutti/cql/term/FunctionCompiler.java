@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles one call of a built-in scalar function. */
@@ -50,9 +51,9 @@ final class FunctionCompiler {
             case "token" -> createResult(compileToken(), NativeType.BIGINT);
             case "now" -> compileGenerator(request -> request.getShard().generateTimeUuid(), NativeType.TIMEUUID);
             case "uuid" -> compileGenerator(_ -> Values.ofUuid(UUID.randomUUID()), NativeType.UUID);
-            case "totimestamp", "to_timestamp" -> compileConversion(Values::ofLong, NativeType.TIMESTAMP);
-            case "mintimeuuid", "min_timeuuid" -> compileConversion(TimeUuids::createMinimum, NativeType.TIMEUUID);
-            case "maxtimeuuid", "max_timeuuid" -> compileConversion(TimeUuids::createMaximum, NativeType.TIMEUUID);
+            case "totimestamp", "to_timestamp" -> compileToTimestamp();
+            case "mintimeuuid", "min_timeuuid" -> compileTimeUuidBound(TimeUuids::createMinimum);
+            case "maxtimeuuid", "max_timeuuid" -> compileTimeUuidBound(TimeUuids::createMaximum);
             case "writetime" -> compileCellProperty(NativeType.BIGINT, (cell, _) -> Values.ofLong(cell.timestamp()));
             case "ttl" -> compileCellProperty(NativeType.INT, FunctionCompiler::computeTtl);
             default -> throw CqlException.unsupported("the function " + name);
@@ -81,7 +82,7 @@ final class FunctionCompiler {
         return argument;
     }
 
-    private byte @Nullable [] evaluateArgument(Term argument, Request request) {
+    private static byte @Nullable [] evaluateArgument(Term argument, Request request) {
         byte[] value = argument.evaluate(request);
         if (Wire.isUnset(value)) {
             throw CqlException.invalid("Invalid unset value for an argument of a function");
@@ -117,28 +118,33 @@ final class FunctionCompiler {
         };
     }
 
-    /** Compiles a function of the milliseconds since 1970 of a timestamp, date or timeuuid. */
-    private TypedTerm compileConversion(LongFunction<byte[]> convert, NativeType resultType) {
+    private TypedTerm compileToTimestamp() {
         checkArgumentCount(1);
-        boolean isUuidLiteral = call.expression(0).getStart().getType() == CqlLexer.UUID;
-        TypedTerm argument = compileArgument(0, isUuidLiteral ? NativeType.TIMEUUID : NativeType.TIMESTAMP);
-        CqlType type = argument.type();
-        if (type != NativeType.TIMEUUID && type != NativeType.DATE) {
-            TermCompiler.checkAssignable(type, "the argument of " + name, NativeType.TIMESTAMP);
-        }
-        Term term = request -> {
-            byte[] value = evaluateArgument(argument.term(), request);
-            return value == null || value.length == 0 ? null : convert.apply(toUnixMillis(value, type));
+        int tokenType = call.expression(0).getStart().getType();
+        boolean isDateLiteral = tokenType == CqlLexer.STRING || tokenType == CqlLexer.INTEGER;
+        TypedTerm argument = compileArgument(0, isDateLiteral ? NativeType.DATE : NativeType.TIMEUUID);
+        UnaryOperator<byte[]> convert = switch (argument.type()) {
+            case NativeType.TIMEUUID -> value -> Values.ofLong(TimeUuids.getUnixMillis(value));
+            case NativeType.DATE -> value -> Values.ofLong(Temporals.convertDateToMillis(Bytes.getInt(value, 0)));
+            default -> throw CqlException.invalid(name + " takes a timeuuid or a date, not a " + argument.type());
         };
-        return createResult(term, resultType);
+        return createConversion(argument, convert, NativeType.TIMESTAMP);
     }
 
-    private static long toUnixMillis(byte[] value, CqlType type) {
-        return switch (type) {
-            case NativeType.TIMEUUID -> TimeUuids.getUnixMillis(value);
-            case NativeType.DATE -> Temporals.convertDateToMillis(Bytes.getInt(value, 0));
-            default -> Bytes.getLong(value, 0);
+    private TypedTerm compileTimeUuidBound(LongFunction<byte[]> createBound) {
+        checkArgumentCount(1);
+        TypedTerm argument = compileArgument(0, NativeType.TIMESTAMP);
+        TermCompiler.checkAssignable(argument.type(), "the argument of " + name, NativeType.TIMESTAMP);
+        return createConversion(argument, value -> createBound.apply(Bytes.getLong(value, 0)), NativeType.TIMEUUID);
+    }
+
+    private TypedTerm createConversion(TypedTerm argument, UnaryOperator<byte[]> convert, NativeType resultType) {
+        Term input = argument.term();
+        Term term = request -> {
+            byte[] value = evaluateArgument(input, request);
+            return value == null || value.length == 0 ? null : convert.apply(value);
         };
+        return createResult(term, resultType);
     }
 
     private interface CellProperty {

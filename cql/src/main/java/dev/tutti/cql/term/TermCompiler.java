@@ -68,12 +68,13 @@ public final class TermCompiler {
     }
 
     public Term compile(OperandContext operand, String name, CqlType type) {
-        if (operand.type() == null) {
-            return compileAtom(operand.atom(), name, type);
+        if (operand.type() != null) {
+            // A hint only adds checks; the value still takes the receiver's type.
+            CqlType hintedType = TypeResolver.resolve(operand.type());
+            checkAssignable(hintedType, name, type);
+            compileAtom(operand.atom(), name, hintedType);
         }
-        CqlType hintedType = TypeResolver.resolve(operand.type());
-        checkAssignable(hintedType, name, type);
-        return compileAtom(operand.atom(), name, hintedType instanceof NativeType ? hintedType : type);
+        return compileAtom(operand.atom(), name, type);
     }
 
     public Term compile(MarkerContext marker, String name, CqlType type) {

@@ -16,7 +16,8 @@ public final class Temporals {
     private static final String TIME =
             "(?<hour>\\d{1,2}):(?<minute>\\d{1,2})(?::(?<second>\\d{1,2})(?:\\.(?<fraction>\\d{1,9}))?)?";
     private static final Pattern INTEGER_PATTERN = Pattern.compile("-?\\d++");
-    private static final Pattern DATE_PATTERN = Pattern.compile(DATE);
+    private static final Pattern DATE_PATTERN =
+            Pattern.compile("(?<year>[+-]?\\d{4,9})-(?<month>\\d\\d)-(?<day>\\d\\d)");
     private static final Pattern TIME_PATTERN = Pattern.compile(TIME);
     private static final Pattern TIMESTAMP_PATTERN =
             Pattern.compile(DATE + "(?:[ T]" + TIME + ")? ?(?<zone>[A-Za-z+-].{0,40})?");

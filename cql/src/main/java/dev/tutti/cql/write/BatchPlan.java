@@ -38,6 +38,7 @@ public final class BatchPlan implements Plan {
         }
         List<ModificationContext> modifications = batch.modification();
         checkStatementCount(modifications.size());
+        modifications.forEach(ModificationCompiler::checkAssignments);
         if (modifications.isEmpty()) {
             return Request::completeWithVoid;
         }

@@ -45,6 +45,7 @@ public final class ModificationCompiler {
     }
 
     public static ModificationPlan compile(Compilation compilation, ModificationContext modification) {
+        checkAssignments(modification);
         var statement = (ParserRuleContext) modification.getChild(0);
         if (statement.getRuleContext(ConditionContext.class, 0) != null) {
             throw CqlException.unsupported("lightweight transactions (IF)");
@@ -109,7 +110,12 @@ public final class ModificationCompiler {
                 : new CellOperation.SetCell(column, value);
     }
 
-    private ModificationPlan compileUpdate(UpdateContext update) {
+    /** Refuses a column that is both replaced and assigned again. This is a syntax error, so it precedes all others. */
+    static void checkAssignments(ModificationContext modification) {
+        UpdateContext update = modification.update();
+        if (update == null) {
+            return;
+        }
         var isReplacedByName = new HashMap<String, Boolean>();
         for (AssignmentContext assignment : update.assignment()) {
             boolean isReplacement = assignment.cellTarget().element == null
@@ -120,13 +126,19 @@ public final class ModificationCompiler {
             if (wasReplacement != null && (wasReplacement || isReplacement)) {
                 throw CqlException.syntax("Multiple incompatible assignments to column " + name);
             }
-            operations.add(compileAssignment(assignment));
         }
+    }
+
+    private ModificationPlan compileUpdate(UpdateContext update) {
+        update.assignment().forEach(assignment -> operations.add(compileAssignment(assignment)));
         return compileWhere("UPDATE", update.where(), WriteAttributes.compile(terms, update.using()));
     }
 
     private CellOperation compileAssignment(AssignmentContext assignment) {
         Column column = resolveTarget(assignment.cellTarget());
+        if (assignment.counterDelta != null) {
+            throw CqlException.unsupported("counters");
+        }
         ExpressionContext value = assignment.expression();
         String operator = assignment.operator.getText();
         ExpressionContext element = assignment.cellTarget().element;

@@ -1,0 +1,145 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.request.AuthResponse;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.AuthSuccess;
+import com.datastax.oss.protocol.internal.response.Authenticate;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import dev.tutti.cql.types.Values;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AccessControlTest {
+    private static final String INSERT = "INSERT INTO ks.t (k) VALUES (1)";
+    private static final String SELECT = "SELECT * FROM ks.t";
+
+    private final TestNode node = new TestNode();
+    private TestClient administrator;
+
+    @BeforeEach
+    void createRole() {
+        node.requireLogin();
+        administrator = logIn(TestNode.ADMINISTRATOR, TestNode.ADMINISTRATOR_PASSWORD);
+        administrator.run(
+                "CREATE TABLE ks.t (k int PRIMARY KEY)", "CREATE ROLE app WITH PASSWORD = 'secret' AND LOGIN = true");
+    }
+
+    private TestClient start() {
+        TestClient client = node.open();
+        assertThat(client.call(new Startup())).isInstanceOf(Authenticate.class);
+        return client;
+    }
+
+    private static Message sendPassword(TestClient client, String role, String password) {
+        return client.call(new AuthResponse(ByteBuffer.wrap(Values.ofText("\0" + role + "\0" + password))));
+    }
+
+    private TestClient logIn(String role, String password) {
+        TestClient client = start();
+        assertThat(sendPassword(client, role, password)).isInstanceOf(AuthSuccess.class);
+        return client;
+    }
+
+    @Test
+    void servesNothingBeforeLoginAndClosesAfterThreeFailures() {
+        TestClient client = start();
+
+        assertThat(client.getError("SELECT * FROM system.local")).startsWith("PROTOCOL_ERROR");
+        assertThat(TestClient.formatError(client.call(new Register(List.of("SCHEMA_CHANGE")))))
+                .startsWith("PROTOCOL_ERROR");
+        for (String role : List.of("app", "missing", TestNode.ADMINISTRATOR)) {
+            assertThat(client.isClosed()).isFalse();
+            assertThat(TestClient.formatError(sendPassword(client, role, "wrong")))
+                    .startsWith("BAD_CREDENTIALS");
+        }
+        assertThat(client.isClosed()).isTrue();
+    }
+
+    @Test
+    void closesAConnectionThatSendsTooMuchBeforeLogin() {
+        TestClient client = start();
+        byte[] frame = client.encode(1, new Query("x".repeat(1 << 20)));
+
+        client.send(Arrays.copyOf(frame, CqlSettings.DEFAULTS.maxUnauthenticatedBytes() + 1));
+
+        assertThat(client.isClosed()).isTrue();
+    }
+
+    @Test
+    void keepsThePasswordWhileLoginIsDisabled() {
+        administrator.run("ALTER ROLE app WITH LOGIN = false");
+        assertThat(TestClient.formatError(sendPassword(start(), "app", "secret")))
+                .startsWith("BAD_CREDENTIALS");
+
+        administrator.run("ALTER ROLE app WITH LOGIN = true");
+        logIn("app", "secret");
+    }
+
+    @Test
+    void appliesGrantsAndRevocationsToOpenConnectionsAndCachedPlans() {
+        TestClient client = logIn("app", "secret");
+        administrator.run(SELECT, INSERT);
+        Prepared insert = administrator.prepare(INSERT);
+        assertThat(client.getError(SELECT)).startsWith("UNAUTHORIZED");
+
+        administrator.run("GRANT SELECT ON KEYSPACE ks TO app");
+        client.run(SELECT);
+        assertThat(TestClient.formatError(client.call(TestClient.createExecute(insert))))
+                .startsWith("UNAUTHORIZED");
+
+        administrator.run("GRANT ALL ON ALL KEYSPACES TO app");
+        client.run(INSERT, "ALTER TABLE ks.t ADD v int");
+
+        administrator.run("REVOKE ALL ON ALL KEYSPACES FROM app");
+        assertThat(client.select("LIST ALL PERMISSIONS")).containsExactly("'app' 'app' '<keyspace ks>' 'SELECT'");
+
+        administrator.run("DROP ROLE app");
+        assertThat(client.getError(SELECT)).startsWith("UNAUTHORIZED");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "BEGIN BATCH " + INSERT + " APPLY BATCH",
+                "TRUNCATE ks.t",
+                "DROP TABLE ks.t",
+                "CREATE KEYSPACE other WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}",
+                "CREATE ROLE other",
+                "ALTER ROLE app WITH SUPERUSER = true",
+                "ALTER ROLE other WITH PASSWORD = 'x'",
+                "DROP ROLE other",
+                "GRANT MODIFY ON KEYSPACE ks TO app",
+                "LIST ROLES OF other"
+            })
+    void refusesWhatAReaderMayNotDo(String statement) {
+        administrator.run("GRANT SELECT ON ALL KEYSPACES TO app");
+
+        assertThat(logIn("app", "secret").getError(statement)).startsWith("UNAUTHORIZED");
+    }
+
+    @Test
+    void letsARoleChangeItsPasswordAndSeeOnlyItself() {
+        administrator.run("CREATE ROLE root WITH SUPERUSER = true");
+
+        logIn("app", "secret").run("ALTER ROLE app WITH PASSWORD = 'changed'");
+
+        assertThat(logIn("app", "changed").select("LIST ROLES")).containsExactly("'app' false true");
+        assertThat(administrator.select("LIST ROLES")).containsExactly("'app' false true", "'root' true false");
+    }
+
+    @Test
+    void refusesGrantsThatWouldGiveMoreThanTheyName() {
+        assertThat(administrator.getError("GRANT CREATE ON KEYSPACE ks TO app")).startsWith("INVALID");
+        assertThat(administrator.getError("GRANT SELECT ON TABLE ks.t TO app")).startsWith("INVALID");
+    }
+}

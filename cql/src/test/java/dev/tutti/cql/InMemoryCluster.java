@@ -1,0 +1,112 @@
+package dev.tutti.cql;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.ClusterStatus;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.StartKind;
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Cluster metadata without a network: every valid change is decided at once. */
+final class InMemoryCluster implements ClusterService {
+    private static final int RANGE_COUNT = 4096;
+
+    private final List<Consumer<ClusterMetadata>> metadataListeners = new ArrayList<>();
+    private final List<StatusListener> statusListeners = new ArrayList<>();
+    private ClusterMetadata metadata;
+
+    InMemoryCluster(String address) {
+        metadata = MetadataEditor.found(
+                new ClusterIdentity(new UUID(1, 1), "test", "dc1", RANGE_COUNT, 30, 0),
+                new RingChange.Candidate(address, "rack1", 1, 1));
+    }
+
+    void announceStatus(int nodeId, NodeStatus status) {
+        statusListeners.forEach(listener -> listener.handleStatusChange(nodeId, status));
+    }
+
+    @Override
+    public ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    @Override
+    public int getLocalNodeId() {
+        return metadata.getNodes().getFirst().id();
+    }
+
+    @Override
+    public void addMetadataListener(Consumer<ClusterMetadata> listener) {
+        metadataListeners.add(listener);
+    }
+
+    @Override
+    public void addStatusListener(StatusListener listener) {
+        statusListeners.add(listener);
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
+        try {
+            metadata = MetadataEditor.apply(metadata, change, 0);
+        } catch (ChangeFailedException rejection) {
+            return CompletableFuture.failedFuture(rejection);
+        }
+        metadataListeners.forEach(listener -> listener.accept(metadata));
+        return CompletableFuture.completedFuture(metadata);
+    }
+
+    @Override
+    public CompletableFuture<Void> waitUntilMajoritiesAdopt(int keyspaceId, long epoch) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public NodeStatus getNodeStatus(int nodeId) {
+        return NodeStatus.SERVING;
+    }
+
+    @Override
+    public StartKind getStartKind() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void setLocalStatus(NodeStatus status) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean isClockTrusted() {
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getStatus() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> recoverMetadata() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> getTermination() {
+        return new CompletableFuture<>();
+    }
+}

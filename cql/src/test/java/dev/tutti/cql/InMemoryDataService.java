@@ -1,0 +1,154 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * One copy of all data, which uses the freedoms of the {@link DataService} contract at random: it answers at once or
+ * later and out of order, and ends reads and listings early.
+ */
+final class InMemoryDataService implements DataService {
+    private static final long MAX_DELAY_NANOS = 100_000;
+
+    private final EventLoop loop;
+    private final ClusterService cluster;
+    private final NavigableMap<PartitionKey, NavigableMap<byte[], byte[]>> partitions = new TreeMap<>();
+    private final RowMerger merger = new RowMerger();
+    private final ReadResultBuilder builder = new ReadResultBuilder();
+    private final List<Mutation> mutations = new ArrayList<>();
+    private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
+    private long lastTimestamp;
+
+    InMemoryDataService(EventLoop loop, ClusterService cluster) {
+        this.loop = loop;
+        this.cluster = cluster;
+    }
+
+    /** Sets which partitions' reads and writes fail, and how. */
+    void setFailures(Function<PartitionKey, Optional<RequestFailure>> newFailures) {
+        failures = newFailures;
+    }
+
+    /** Returns every mutation that was applied. */
+    List<Mutation> getMutations() {
+        return mutations;
+    }
+
+    @Override
+    public long generateTimestamp() {
+        lastTimestamp = Math.max(lastTimestamp + 1, loop.getClock().getWallMicros());
+        return lastTimestamp;
+    }
+
+    @Override
+    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        respond(mutation.key(), callback, () -> {
+            mutation.assignStamp(generateTimestamp());
+            mutations.add(mutation);
+            var rows = partitions.computeIfAbsent(mutation.key(), _ -> new TreeMap<>(Arrays::compareUnsigned));
+            byte[] previousKey = Bytes.EMPTY;
+            for (RowCursor row = new RowCursor().reset(mutation.rows()); row.next(); previousKey = row.copyKey()) {
+                assertThat(row.compareKey(previousKey))
+                        .as("order of a mutation's rows")
+                        .isPositive();
+                byte[] entry = Arrays.copyOfRange(row.array(), row.rowOffset(), row.rowOffset() + row.rowLength());
+                rows.merge(row.copyKey(), entry, merger::mergeRowLists);
+            }
+            return WriteAcknowledgement.DURABLE;
+        });
+    }
+
+    @Override
+    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        respond(command.key(), callback, () -> buildResult(command));
+    }
+
+    private ReadResult buildResult(ReadCommand command) {
+        NavigableMap<byte[], byte[]> rows = partitions.get(command.key());
+        if (rows == null) {
+            return ReadResult.EMPTY;
+        }
+        int rowLimit = loop.getRandom().nextInt(4) == 0 ? 1 : command.liveRowLimit();
+        List<Integer> droppedIds =
+                cluster.getMetadata().getTable(command.key().tableId()).droppedColumnIds();
+        builder.begin(new ReadCommand(
+                command.key(), command.slices(), command.isReversed(), rowLimit, command.nowSeconds(), droppedIds, 0));
+        rows.headMap(RowSlice.ALL.start()).values().forEach(row -> builder.addHeaderRow(openRow(row)));
+        for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
+            NavigableMap<byte[], byte[]> selected = rows.subMap(slice.start(), true, slice.end(), false);
+            for (byte[] row : (command.isReversed() ? selected.descendingMap() : selected).values()) {
+                if (!builder.addRegularRow(openRow(row))) {
+                    return builder.finish();
+                }
+            }
+        }
+        return builder.finish();
+    }
+
+    private static RowCursor openRow(byte[] entry) {
+        RowCursor row = new RowCursor().reset(entry);
+        assertThat(row.next()).isTrue();
+        return row;
+    }
+
+    @Override
+    public void listPartitions(
+            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        var start = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
+        int limit = 1 + loop.getRandom().nextInt(command.limit());
+        respond(start, callback, () -> {
+            List<PartitionKey> keys =
+                    partitions.tailMap(Objects.requireNonNullElse(command.afterKey(), start), false).keySet().stream()
+                            .takeWhile(key -> key.tableId() == command.tableId() && key.token() <= command.lastToken())
+                            .limit(limit)
+                            .toList();
+            return new PartitionPage(
+                    keys,
+                    keys.size() < limit
+                            ? null
+                            : new ListCommand(
+                                    command.tableId(),
+                                    command.firstToken(),
+                                    command.lastToken(),
+                                    keys.getLast(),
+                                    command.limit()));
+        });
+    }
+
+    private <T> void respond(PartitionKey key, RequestCallback<T> callback, Supplier<T> operation) {
+        Runnable task = () ->
+                failures.apply(key).ifPresentOrElse(callback::onFailure, () -> callback.onSuccess(operation.get()));
+        if (loop.getRandom().nextBoolean()) {
+            task.run();
+        } else {
+            loop.schedule(loop.getRandom().nextLong(MAX_DELAY_NANOS), task);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.request.Query;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PagingTest {
+    private final TestNode node = new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 22, 10_000, 1 << 20));
+    private final TestClient client = node.connect();
+
+    @BeforeEach
+    void createTable() {
+        client.run("CREATE TABLE t (k int, c int, s int STATIC, v text, PRIMARY KEY (k, c))");
+    }
+
+    private void insertRows(int key, int rowCount, String value) {
+        String rows = IntStream.range(0, rowCount).mapToObj(String::valueOf).collect(Collectors.joining(","));
+        client.run("UPDATE t SET s = 1, v = '" + value + "' WHERE k = " + key + " AND c IN (" + rows + ")");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM t",
+                "SELECT * FROM t LIMIT 23",
+                "SELECT * FROM t PER PARTITION LIMIT 3",
+                "SELECT DISTINCT k, s FROM t",
+                "SELECT * FROM t WHERE k IN (9, 0, 4, 77, 5) PER PARTITION LIMIT 4 LIMIT 11",
+                "SELECT * FROM t WHERE k = 9 ORDER BY c DESC",
+                "SELECT * FROM t WHERE k = 9 AND c IN (1, 2, 3, 7, 8) ORDER BY c DESC LIMIT 3"
+            })
+    void returnsTheUnpagedResultAtEveryPageSize(String query) {
+        for (int key = 0; key < 10; key++) {
+            insertRows(key, key + 1, "");
+            client.run("DELETE FROM t WHERE k = " + key + " AND c IN (0, 2)");
+        }
+        List<String> expectedRows = client.select(query);
+        assertThat(expectedRows).hasSizeGreaterThan(2);
+
+        for (int pageSize = 1; pageSize <= expectedRows.size() + 1; pageSize++) {
+            List<List<String>> pages = client.selectPages(query, pageSize);
+
+            assertThat(pages.stream().flatMap(List::stream)).containsExactlyElementsOf(expectedRows);
+            assertThat(pages.subList(0, pages.size() - 1))
+                    .extracting(List::size)
+                    .allMatch(Predicate.isEqual(pageSize));
+        }
+    }
+
+    @Test
+    void fillsLimitBeyondMoreTombstonesThanOneReadExamines() {
+        insertRows(1, 10_000, "");
+        client.run("DELETE FROM t WHERE k = 1 AND c < 9998");
+
+        assertThat(client.select("SELECT c FROM t WHERE k = 1 LIMIT 1")).containsExactly("9998");
+    }
+
+    @Test
+    void boundsPagesAndUnpagedResultsBySize() {
+        insertRows(1, 200, "x".repeat(1_000));
+
+        assertThat(client.selectPages("SELECT v FROM t", 5_000)).hasSizeGreaterThanOrEqualTo(20);
+        assertThat(client.getError("SELECT v FROM t")).startsWith("INVALID").contains("160000");
+        assertThat(client.select("SELECT count(*) FROM t")).containsExactly("200");
+    }
+
+    @Test
+    void refusesDamagedAndForeignPagingStates() {
+        insertRows(1, 5, "");
+        client.run("CREATE TABLE other (k int PRIMARY KEY)");
+        ByteBuffer state =
+                client.selectPage("SELECT * FROM t WHERE k = 1", 2, null).getMetadata().pagingState;
+        var bytes = new byte[state.remaining()];
+        state.duplicate().get(bytes);
+
+        assertThat(getError("SELECT * FROM t WHERE k = 2", bytes)).startsWith("PROTOCOL_ERROR");
+        assertThat(getError("SELECT * FROM other", bytes)).startsWith("PROTOCOL_ERROR");
+        for (int index = 0; index < bytes.length; index++) {
+            byte[] damaged = bytes.clone();
+            damaged[index] ^= 0x40;
+            assertThat(getError("SELECT * FROM t WHERE k = 1", damaged)).startsWith("PROTOCOL_ERROR");
+        }
+    }
+
+    private String getError(String query, byte[] pagingState) {
+        return TestClient.formatError(client.call(new Query(
+                query, TestClient.createOptions(TestClient.QUORUM, List.of(), 2, ByteBuffer.wrap(pagingState)))));
+    }
+}

@@ -1,0 +1,187 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The results of reads and writes. The differential test in integration-tests covers far more against Cassandra. */
+class ReadWriteTest {
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
+
+    @BeforeEach
+    void createTable() {
+        client.run("CREATE TABLE t (k int, a int, b text, s int STATIC, v int, e set<int>, m map<text, int>,"
+                + " PRIMARY KEY (k, a, b)) WITH CLUSTERING ORDER BY (a ASC, b DESC)");
+    }
+
+    private void insertGrid(int key) {
+        for (int a = 1; a <= 3; a++) {
+            for (String b : List.of("x", "y")) {
+                client.run("INSERT INTO t (k, a, b, v) VALUES (%d, %d, '%s', %d)".formatted(key, a, b, key));
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            "" | 1y 1x 2y 2x 3y 3x
+            ORDER BY a DESC LIMIT 3 | 3x 3y 2x
+            AND a = 2 AND b > 'x' | 2y
+            AND a > 1 AND a <= 2 | 2y 2x
+            AND a IN (3, 1, 3) AND b = 'x' | 1x 3x
+            AND (a, b) > (2, 'x') | 2y 3y 3x
+            AND (a, b) >= (1, 'y') AND (a, b) < (3, 'y') | 1y 2y 2x 3x
+            AND (a, b) IN ((3, 'x'), (1, 'y'), (9, 'z')) | 1y 3x
+            AND a > 3 AND a < 1 | ""
+            """)
+    void selectsSlicesInClusteringOrder(String clause, String expectedRows) {
+        insertGrid(1);
+
+        List<String> rows = client.select("SELECT a, b FROM t WHERE k = 1 " + clause);
+
+        assertThat(String.join(",", rows).replaceAll("[ ']", "").replace(',', ' '))
+                .isEqualTo(expectedRows);
+    }
+
+    @Test
+    void deletesCellsRowsRangesAndPartitions() {
+        insertGrid(1);
+        insertGrid(2);
+
+        client.run(
+                "DELETE v FROM t WHERE k = 1 AND a = 1 AND b = 'x'",
+                "DELETE FROM t WHERE k = 1 AND a = 1 AND b = 'y'",
+                "DELETE FROM t WHERE k = 1 AND (a, b) > (2, 'x')",
+                "DELETE FROM t WHERE k = 2");
+
+        assertThat(client.select("SELECT k, a, b, v FROM t")).containsExactly("1 1 'x' null", "1 2 'x' 1");
+    }
+
+    @Test
+    void keepsInsertedRowButNotUpdatedRowWhenAllCellsAreNull() {
+        client.run(
+                "INSERT INTO t (k, a, b, v) VALUES (1, 1, '', 5)",
+                "UPDATE t SET v = 5 WHERE k = 1 AND a = 2 AND b = ''",
+                "UPDATE t SET v = null WHERE k = 1 AND a IN (1, 2) AND b = ''");
+
+        assertThat(client.select("SELECT a FROM t WHERE k = 1")).containsExactly("1");
+    }
+
+    @Test
+    void editsCollectionElementsAndReplacesCollections() {
+        String where = " WHERE k = 1 AND a = 1 AND b = ''";
+        client.run(
+                "UPDATE t SET e = {3, -1}, m = {'b': 2, 'a': 1}" + where,
+                "UPDATE t SET e += {2}, e -= {3}, m['z'] = 9, m['c'] = 3, m = m - {'a'}" + where,
+                "DELETE m['b'] FROM t" + where);
+        assertThat(client.select("SELECT e, m FROM t")).containsExactly("{-1,2} {'c':3,'z':9}");
+
+        client.run("UPDATE t SET e = {7}, m = {}" + where);
+        assertThat(client.select("SELECT e, m FROM t")).containsExactly("{7} null");
+    }
+
+    @Test
+    void returnsStaticOnlyRowUnlessClusteringIsRestricted() {
+        client.run("INSERT INTO t (k, s) VALUES (1, 7)");
+
+        assertThat(client.select("SELECT k, a, s, v FROM t WHERE k = 1")).containsExactly("1 null 7 null");
+        assertThat(client.select("SELECT * FROM t WHERE k = 1 AND a > 0")).isEmpty();
+    }
+
+    @Test
+    void resolvesConflictsByTimestampAndExpiresCells() {
+        client.run(
+                "INSERT INTO t (k, a, b, v) VALUES (1, 1, '', 1) USING TIMESTAMP 20 AND TTL 100",
+                "INSERT INTO t (k, a, b, v) VALUES (1, 1, '', 2) USING TIMESTAMP 10");
+        node.simulation.runFor(Duration.ofSeconds(40));
+        assertThat(client.select("SELECT v, writetime(v), ttl(v) FROM t")).containsExactly("1 20 60");
+
+        node.simulation.runFor(Duration.ofSeconds(60));
+        assertThat(client.select("SELECT v FROM t")).isEmpty();
+    }
+
+    @Test
+    void leavesUnsetValuesUnchanged() {
+        Prepared update = client.prepare("UPDATE t SET v = ?, s = ? WHERE k = 1 AND a = 1 AND b = ''");
+
+        client.call(TestClient.createExecute(update, TestClient.encodeInt(1), TestClient.encodeInt(2)));
+        client.call(TestClient.createExecute(update, ProtocolConstants.UNSET_VALUE, null));
+
+        assertThat(client.select("SELECT v, s FROM t")).containsExactly("1 null");
+    }
+
+    @Test
+    void aggregatesAndSortsOverSeveralPartitions() {
+        insertGrid(1);
+        insertGrid(2);
+
+        assertThat(client.select("SELECT count(*) FROM t LIMIT 1")).containsExactly("12");
+        assertThat(client.select("SELECT DISTINCT k FROM t")).containsExactly("1", "2");
+        assertThat(client.select("SELECT k FROM t WHERE token(k) > token(1) PER PARTITION LIMIT 2"))
+                .containsExactly("2", "2");
+        assertThat(client.select("SELECT k, a, b FROM t WHERE k IN (2, 1) ORDER BY a DESC, b ASC LIMIT 3"))
+                .containsExactly("1 3 'x'", "2 3 'x'", "1 3 'y'");
+    }
+
+    @Test
+    void generatesAscendingTimeUuidsWithinTheirBounds() {
+        client.run("CREATE TABLE events (k int, id timeuuid, n int, PRIMARY KEY (k, id))");
+        for (int index = 0; index < 3; index++) {
+            client.run("INSERT INTO events (k, id, n) VALUES (1, now(), " + index + ")");
+        }
+
+        assertThat(client.select("SELECT n FROM events WHERE k = 1 AND id >= minTimeuuid('2000-01-01')"
+                        + " AND id <= maxTimeuuid(toTimestamp(now()))"))
+                .containsExactly("0", "1", "2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            INSERT INTO t (k, a, b) VALUES (1, 1, '') IF NOT EXISTS | lightweight transactions
+            UPDATE t SET v = 1 WHERE k = 1 AND a = 1 AND b = '' IF v = 2 | lightweight transactions
+            CREATE TABLE c (k int PRIMARY KEY, n counter) | counter
+            CREATE TABLE c (k int PRIMARY KEY, n list<int>) | non-frozen lists
+            CREATE INDEX ON t (v) | secondary indexes
+            CREATE MATERIALIZED VIEW w AS SELECT * FROM t | materialized views
+            CREATE TYPE address (street text) | user-defined types
+            CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE java AS 'return 1;' | user-defined functions
+            SELECT * FROM t WHERE v = 1 ALLOW FILTERING | filtering
+            SELECT * FROM t WHERE k = 1 AND e CONTAINS 1 | filtering
+            SELECT JSON * FROM t | JSON
+            INSERT INTO t JSON '{}' | JSON
+            SELECT k FROM t GROUP BY k | GROUP BY
+            SELECT max(v) FROM t | function max
+            BEGIN BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = 2; APPLY BATCH | logged batches
+            ALTER KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3, 'dc2': 3} | data center
+            """)
+    void refusesUnsupportedFeaturesByName(String statement, String feature) {
+        assertThat(client.getError(statement))
+                .startsWith("INVALID: Tutti does not support")
+                .contains(feature);
+        assertThat(node.data.getMutations()).isEmpty();
+    }
+
+    @Test
+    void refusesEachLimitWithItsValue() {
+        String keys = IntStream.range(0, 10_001).mapToObj(String::valueOf).collect(Collectors.joining(","));
+        String insert = "INSERT INTO t (k, a, b) VALUES (1, 1, '%s')";
+
+        assertThat(client.getError("SELECT * FROM t WHERE k IN (" + keys + ")")).contains("10001", "10000");
+        assertThat(client.getError(insert.formatted("x".repeat(70_000)))).contains("70004", "65535");
+        assertThat(client.getError(insert.formatted("") + " USING TTL 630720001"))
+                .contains("630720001", "630720000");
+        assertThat(client.getError("BEGIN BATCH " + insert.formatted("").repeat(10_001) + " APPLY BATCH"))
+                .contains("10001", "10000");
+        assertThat(client.getError("SELECT " + "(".repeat(100_000))).contains("33", "32");
+    }
+}

@@ -1,0 +1,151 @@
+package dev.tutti.cql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.datastax.oss.protocol.internal.request.Execute;
+import com.datastax.oss.protocol.internal.request.Prepare;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.sun.management.ThreadMXBean;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.types.Values;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Measures the time and allocation from request bytes to response bytes, with a data service that answers at once from
+ * a stored result. See docs/cql.md for the command.
+ */
+final class RequestPathBenchmark implements DataService, ClientChannel {
+    private static final int ROUND_COUNT = 7;
+    private static final int REQUESTS_PER_ROUND = 300_000;
+    private static final String INSERT = "INSERT INTO ks.playlist (id, position, track, added_by, note) VALUES ";
+
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
+    private final ByteWriter output = new ByteWriter();
+    private final CqlConnection connection;
+    private ReadResult result;
+
+    private RequestPathBenchmark() {
+        EventLoop loop = node.simulation.addMachine("10.0.0.2").startProcess().getLoop(0);
+        connection = CqlService.create(
+                        CqlSettings.DEFAULTS, node.cluster, List.of(loop), List.of(this), node, (_, _, _, _, _) -> {})
+                .openConnection(0, this);
+        send(client.encode(1, new Startup()));
+    }
+
+    public static void main(String[] arguments) {
+        new RequestPathBenchmark().run();
+    }
+
+    private void run() {
+        client.run("CREATE TABLE playlist (id bigint, position int, track bigint, added_by bigint, note text,"
+                + " PRIMARY KEY (id, position))");
+        IntStream.range(0, 50).forEach(position -> client.run(INSERT + "(1, " + position + ", 2, 3, 'a short note')"));
+        ByteBuffer id = ByteBuffer.wrap(Values.ofLong(1));
+        ByteBuffer position = TestClient.encodeInt(0);
+        String select = "SELECT position, track, added_by, note FROM ks.playlist WHERE id = ?";
+        byte[] insert = prepare(INSERT + "(?, ?, ?, ?, ?)", id, position, id, id, UTF_8.encode("a short note"));
+        byte[] pointRead = prepare(select + " AND position = ?", id, position);
+        byte[] sliceRead = prepare(select + " LIMIT 50", id);
+        // The first pass makes the compiler see every path, as it would in a server.
+        for (int pass = 0; pass < 2; pass++) {
+            measure("prepared INSERT", insert, 0);
+            measure("prepared SELECT, 1 row", pointRead, 1);
+            measure("prepared SELECT, 50 rows", sliceRead, 50);
+            measure("INSERT with constants", client.encode(1, new Query(INSERT + "(1, 0, 2, 3, 'a short note')")), 0);
+        }
+    }
+
+    private byte[] prepare(String text, ByteBuffer... values) {
+        send(client.encode(1, new Prepare(text)));
+        QueryOptions options = TestClient.createOptions(TestClient.QUORUM, List.of(values), 5_000, null);
+        return client.encode(1, new Execute(client.prepare(text).preparedQueryId, options));
+    }
+
+    private void measure(String name, byte[] frame, int rowCount) {
+        List<byte[]> rows = node.data.getMutations().stream()
+                .limit(rowCount)
+                .map(Mutation::rows)
+                .toList();
+        result = new ReadResult(new RowMerger().mergeRowLists(rows), null);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long startBytes = threads.getCurrentThreadAllocatedBytes();
+        var nanosPerRequest = new long[ROUND_COUNT];
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            long startNanos = System.nanoTime();
+            for (int index = 0; index < REQUESTS_PER_ROUND; index++) {
+                send(frame);
+            }
+            nanosPerRequest[round] = (System.nanoTime() - startNanos) / REQUESTS_PER_ROUND;
+        }
+        long bytesPerRequest =
+                (threads.getCurrentThreadAllocatedBytes() - startBytes) / ROUND_COUNT / REQUESTS_PER_ROUND;
+        System.out.printf("%-26s %s ns, %d bytes allocated%n", name, Arrays.toString(nanosPerRequest), bytesPerRequest);
+    }
+
+    private void send(byte[] frame) {
+        connection.receive(frame, 0, frame.length);
+    }
+
+    @Override
+    public long generateTimestamp() {
+        return 1;
+    }
+
+    @Override
+    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        callback.onSuccess(WriteAcknowledgement.DURABLE);
+    }
+
+    @Override
+    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        callback.onSuccess(result);
+    }
+
+    @Override
+    public void listPartitions(
+            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public ByteWriter getOutput() {
+        return output;
+    }
+
+    @Override
+    public void requestFlush() {
+        if (output.array()[Frame.OPCODE_OFFSET] == Frame.ERROR) {
+            throw new IllegalStateException(new String(output.toByteArray(), UTF_8));
+        }
+        output.clear();
+    }
+
+    @Override
+    public void closeAfterFlush() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public String getRemoteAddress() {
+        return "benchmark";
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tutti.cql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
+import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
+import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
+import com.datastax.oss.protocol.internal.response.result.Rows;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.change.RingChange;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaTest {
+    private static final String DEFINITION = """
+            CREATE TABLE ks."Mixed" (
+                a int,
+                "select" text,
+                c timeuuid,
+                s set<frozen<tuple<int, text>>> static,
+                v frozen<map<text, frozen<list<int>>>>,
+                PRIMARY KEY ((a, "select"), c)
+            ) WITH CLUSTERING ORDER BY (c DESC)
+                AND comment = 'it''s'
+                AND default_time_to_live = 5
+                AND gc_grace_seconds = 100;""";
+
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
+
+    @Test
+    void describesATableAsTheStatementThatCreatesIt() {
+        client.run(DEFINITION);
+
+        var rows = (Rows) client.call(new Query("DESCRIBE TABLE \"Mixed\""));
+
+        assertThat(UTF_8.decode(rows.getData().element().getLast()).toString()).isEqualTo(DEFINITION);
+        assertThat(client.select("DESCRIBE ks")).hasSize(2);
+        assertThat(client.select("DESC TABLES")).containsExactly("'ks' 'table' '\"Mixed\"'");
+    }
+
+    @Test
+    void listsColumnsInTheSystemSchema() {
+        client.run(DEFINITION);
+
+        assertThat(client.select("SELECT column_name, kind, position, clustering_order FROM system_schema.columns"
+                        + " WHERE keyspace_name = 'ks' AND table_name = 'Mixed'"))
+                .containsExactly(
+                        "'a' 'partition_key' 0 'none'",
+                        "'c' 'clustering' 0 'desc'",
+                        "'s' 'static' -1 'none'",
+                        "'select' 'partition_key' 1 'none'",
+                        "'v' 'regular' -1 'none'");
+    }
+
+    @Test
+    void reportsExistingAndMissingObjectsUnlessAskedNotTo() {
+        client.run(
+                "CREATE TABLE t (k int PRIMARY KEY)",
+                "CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY)",
+                "DROP TABLE IF EXISTS missing");
+
+        assertThat(client.getError("CREATE TABLE t (k int PRIMARY KEY)")).startsWith("ALREADY_EXISTS");
+        assertThat(client.getError("DROP TABLE missing")).startsWith("INVALID");
+        assertThat(client.getError("DROP KEYSPACE system")).startsWith("UNAUTHORIZED");
+    }
+
+    @Test
+    void hidesDroppedAndTruncatedData() {
+        client.run("CREATE TABLE t (k int PRIMARY KEY, v int)", "INSERT INTO t (k, v) VALUES (1, 2)");
+
+        client.run("ALTER TABLE t DROP v", "ALTER TABLE t ADD v int");
+        assertThat(client.select("SELECT * FROM t")).containsExactly("1 null");
+
+        client.run("TRUNCATE t");
+        assertThat(client.select("SELECT * FROM t")).isEmpty();
+    }
+
+    @Test
+    void warnsOfIgnoredTuningOptions() {
+        client.send(client.encode(1, new Query("CREATE TABLE t (k int PRIMARY KEY) WITH compaction = {'class': 'X'}")));
+
+        assertThat(client.receiveFrame().warnings).singleElement().asString().contains("compaction");
+    }
+
+    @Test
+    void sendsSchemaAndStatusEventsToRegisteredConnections() {
+        TestClient listener = node.connect();
+        listener.call(new Register(List.of("SCHEMA_CHANGE", "STATUS_CHANGE")));
+
+        client.run("CREATE TABLE t (k int PRIMARY KEY)", "TRUNCATE t", "ALTER TABLE t ADD v int", "DROP KEYSPACE ks");
+        node.cluster.announceStatus(node.cluster.getLocalNodeId(), NodeStatus.DRAINING);
+
+        assertThat(listener.receiveAll())
+                .map(event -> event instanceof SchemaChangeEvent change
+                        ? change.changeType + " " + change.target
+                        : ((StatusChangeEvent) event).changeType)
+                .containsExactly("CREATED TABLE", "UPDATED TABLE", "DROPPED TABLE", "DROPPED KEYSPACE", "DOWN");
+        assertThat(client.receiveAll()).isEmpty();
+    }
+
+    @Test
+    void announcesANewNodeAndMakesControlConnectionsReadAllTokensAgain() {
+        client.run("DROP KEYSPACE ks", "USE system");
+        client.call(new Register(List.of("TOPOLOGY_CHANGE")));
+
+        node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0.2", "rack2", 1, 2)));
+
+        assertThat(client.receiveAll())
+                .singleElement()
+                .isInstanceOfSatisfying(
+                        TopologyChangeEvent.class,
+                        event -> assertThat(event.changeType + event.address).isEqualTo("NEW_NODE/10.0.0.2:9042"));
+        assertThat(client.isClosed()).isTrue();
+        TestClient reconnected = node.open();
+        reconnected.call(new Startup());
+        assertThat(reconnected.select(
+                        "SELECT rack, native_port FROM system.peers_v2 WHERE peer = '10.0.0.2' AND peer_port = 9042"))
+                .containsExactly("'rack2' 9042");
+    }
+}

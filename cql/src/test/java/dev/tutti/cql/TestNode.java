@@ -1,0 +1,100 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.Ready;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.simulation.Simulation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The CQL front end of one simulated node with one shard, and the keyspace {@code ks}. */
+final class TestNode implements Authenticator {
+    static final String ADMINISTRATOR = "admin";
+    static final String ADMINISTRATOR_PASSWORD = "admin-password";
+
+    final Simulation simulation = new Simulation(1);
+    final InMemoryCluster cluster;
+    final InMemoryDataService data;
+    final CqlService service;
+
+    /** What the observer was told, as "kind error description". */
+    final List<String> observations = new ArrayList<>();
+
+    private final EventLoop loop;
+    private boolean isLoginRequired;
+
+    TestNode() {
+        this(CqlSettings.DEFAULTS);
+    }
+
+    TestNode(CqlSettings settings) {
+        cluster = new InMemoryCluster("10.0.0.1");
+        loop = simulation.addMachine("10.0.0.1").startProcess().getLoop(0);
+        data = new InMemoryDataService(loop, cluster);
+        service = createService(settings);
+        applyChange(new SchemaChange.CreateKeyspace("ks", new Replication(Replication.Strategy.NETWORK_TOPOLOGY, 3)));
+    }
+
+    /** Returns another front end on the same data, as after a restart. */
+    CqlService createService(CqlSettings settings) {
+        return CqlService.create(
+                settings,
+                cluster,
+                List.of(loop),
+                List.of(data),
+                this,
+                (_, kind, error, _, description) -> observations.add(kind + " " + error + " " + description));
+    }
+
+    void applyChange(MetadataChange change) {
+        assertThat(cluster.propose(change)).isCompleted();
+    }
+
+    void requireLogin() {
+        isLoginRequired = true;
+    }
+
+    /** Returns a connection that has sent nothing. */
+    TestClient open() {
+        return new TestClient(simulation, loop, service);
+    }
+
+    /** Returns a ready connection that uses {@code ks}. */
+    TestClient connect() {
+        return connect(service, "test");
+    }
+
+    TestClient connect(CqlService target, String driverName) {
+        var client = new TestClient(simulation, loop, target);
+        assertThat(client.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", driverName))))
+                .isInstanceOf(Ready.class);
+        client.run("USE ks");
+        return client;
+    }
+
+    @Override
+    public boolean isLoginRequired() {
+        return isLoginRequired;
+    }
+
+    @Override
+    public CompletableFuture<LoginResult> checkPassword(String roleName, String password, String passwordHash) {
+        if (roleName.equals(ADMINISTRATOR) && password.equals(ADMINISTRATOR_PASSWORD)) {
+            return CompletableFuture.completedFuture(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
+        }
+        return hashPassword(password)
+                .thenApply(hash -> hash.equals(passwordHash) ? LoginResult.ACCEPTED : LoginResult.REJECTED);
+    }
+
+    @Override
+    public CompletableFuture<String> hashPassword(String password) {
+        return CompletableFuture.completedFuture("$" + password.hashCode());
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tutti.integration.differential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.integration.differential.ComparedServer.Outcome;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/**
+ * Sends the same statements to a running Tutti and a running Cassandra 5, and requires equal metadata, rows and error
+ * classes. It creates and drops keyspaces whose names start with {@code differential}. See docs/cql.md.
+ */
+@EnabledIfSystemProperty(named = "differential.cassandra", matches = ".+")
+class CassandraDifferentialTest {
+    private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
+    private static final int SEED_COUNT = Integer.getInteger("differential.seedCount", 50);
+    private static final int STATEMENTS_PER_SEED = 500;
+    private static final int MAX_DIFFERENCE_COUNT = 30;
+
+    private static ComparedServer tutti;
+    private static ComparedServer cassandra;
+
+    private final List<String> differences = new ArrayList<>();
+    private long statementCount;
+    private long errorCount;
+    private long rowCount;
+    private long skippedCount;
+
+    @BeforeAll
+    static void connect() {
+        tutti = new ComparedServer(System.getProperty("differential.tutti", "127.0.0.1"));
+        cassandra = new ComparedServer(System.getProperty("differential.cassandra"));
+    }
+
+    @AfterAll
+    static void disconnect() {
+        tutti.close();
+        cassandra.close();
+    }
+
+    @Test
+    void answersRandomStatementsLikeCassandra() {
+        recreateKeyspace("differential_random");
+        long seed = FIRST_SEED;
+        for (; seed < FIRST_SEED + SEED_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; seed++) {
+            compareSeed(seed);
+        }
+        System.out.printf(
+                "seeds=%d statements=%d errors=%d rows=%d skipped=%d%n",
+                seed - FIRST_SEED, statementCount, errorCount, rowCount, skippedCount);
+        assertThat(differences)
+                .withFailMessage(() -> String.join("\n\n", differences))
+                .isEmpty();
+    }
+
+    @Test
+    void answersEdgeCasesLikeCassandra() throws IOException {
+        recreateKeyspace("differential");
+        try (var script = CassandraDifferentialTest.class.getResourceAsStream("edge_cases.cql")) {
+            new String(script.readAllBytes(), UTF_8)
+                    .lines()
+                    .filter(line -> !line.isBlank() && !line.startsWith("--"))
+                    .forEach(line -> compare(GeneratedStatement.of(line.replace("ks.", "differential.")))
+                            .ifPresent(differences::add));
+        }
+        assertThat(differences)
+                .withFailMessage(() -> String.join("\n\n", differences))
+                .isEmpty();
+    }
+
+    private void recreateKeyspace(String name) {
+        requireAgreement("DROP KEYSPACE IF EXISTS " + name);
+        requireAgreement(
+                "CREATE KEYSPACE " + name + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+    }
+
+    private void requireAgreement(String text) {
+        assertThat(compare(GeneratedStatement.of(text))).isEmpty();
+    }
+
+    /** Stops at the first difference, after which the servers' data may differ. */
+    private void compareSeed(long seed) {
+        var random = new SplittableRandom(seed);
+        RandomTable table = RandomTable.generate("differential_random.t" + seed, random);
+        requireAgreement(table.formatCreateStatement());
+        var generator = new StatementGenerator(table, random);
+        for (int index = 0; index < STATEMENTS_PER_SEED; index++) {
+            Optional<String> difference = compare(generator.generate());
+            if (difference.isPresent()) {
+                differences.add("seed " + seed + ", statement " + index + ": " + table.formatCreateStatement() + "\n"
+                        + difference.get());
+                break;
+            }
+        }
+        requireAgreement("DROP TABLE " + table.name());
+    }
+
+    private Optional<String> compare(GeneratedStatement statement) {
+        Outcome expected = cassandra.execute(statement);
+        if (isCassandraDefect(statement, expected)) {
+            skippedCount++;
+            return Optional.empty();
+        }
+        Outcome actual = tutti.execute(statement);
+        // The servers stop validating at different points once an empty IN has made a statement select nothing.
+        if (statement.hasEmptyIn() && expected.isInvalid() != actual.isInvalid()) {
+            skippedCount++;
+            return Optional.empty();
+        }
+        statementCount++;
+        errorCount += expected.errorMessage().isEmpty() ? 0 : 1;
+        rowCount +=
+                expected.lines().stream().filter(line -> line.startsWith("[")).count();
+        return expected.lines().equals(actual.lines())
+                ? Optional.empty()
+                : Optional.of(statement + "\n  Cassandra: " + expected + "\n  Tutti:     " + actual);
+    }
+
+    /** Cassandra throws on some invalid statements, and takes an empty value in a multi-column IN for an unset one. */
+    private static boolean isCassandraDefect(GeneratedStatement statement, Outcome outcome) {
+        return outcome.lines().contains(ComparedServer.INTERNAL_ERROR)
+                || (outcome.errorMessage().startsWith("Invalid unset value for column")
+                        && statement.text().contains(") IN "));
+    }
+}

@@ -1,0 +1,190 @@
+-- One statement per line, run in order. "ks." stands for the test's keyspace.
+
+-- Keyspaces
+CREATE KEYSPACE differential WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+CREATE KEYSPACE IF NOT EXISTS differential WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'Missing'}
+CREATE KEYSPACE differential_x WITH replication = {'replication_factor': 1}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 'one'}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': -1}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1, 'other': 1}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'NetworkTopologyStrategy', 'elsewhere': 1}
+CREATE KEYSPACE differential_x WITH durable_writes = true
+CREATE KEYSPACE differential_x WITH replication = 3
+CREATE KEYSPACE differential_x WITH other = 3
+CREATE KEYSPACE "differential x" WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+CREATE KEYSPACE differential_with_a_name_that_is_longer_than_48_characters WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+CREATE KEYSPACE differential_x WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1} AND durable_writes = true
+SELECT durable_writes, replication FROM system_schema.keyspaces WHERE keyspace_name IN ('differential', 'differential_x')
+ALTER KEYSPACE differential_x WITH replication = {'class': 'org.apache.cassandra.locator.NetworkTopologyStrategy', 'dc1': '1'}
+ALTER KEYSPACE differential_x WITH durable_writes = true
+DROP KEYSPACE differential_x
+DROP KEYSPACE differential_x
+DROP KEYSPACE IF EXISTS differential_x
+ALTER KEYSPACE differential_x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+ALTER KEYSPACE IF EXISTS differential_x WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
+DROP KEYSPACE system
+USE differential_x
+
+-- Tables
+CREATE TABLE ks.t (k int, c int, d text, s int STATIC, v int, m map<int, text>, e set<text>, "Quoted" blob, PRIMARY KEY (k, c, d)) WITH CLUSTERING ORDER BY (c DESC) AND comment = 'it''s' AND gc_grace_seconds = 1000 AND compaction = {'class': 'LeveledCompactionStrategy'}
+CREATE TABLE ks.t (k int PRIMARY KEY)
+CREATE TABLE IF NOT EXISTS ks.t (k int PRIMARY KEY)
+CREATE TABLE differential_x.t (k int PRIMARY KEY)
+CREATE TABLE IF NOT EXISTS differential_x.t (k int PRIMARY KEY)
+CREATE TABLE t (k int PRIMARY KEY)
+CREATE TABLE system.t (k int PRIMARY KEY)
+CREATE TABLE ks."a b" (k int PRIMARY KEY)
+CREATE TABLE ks.x (k int)
+CREATE TABLE ks.x (k int PRIMARY KEY, v int PRIMARY KEY)
+CREATE TABLE ks.x (k int PRIMARY KEY, k text)
+CREATE TABLE ks.x (k int, PRIMARY KEY (k, missing))
+CREATE TABLE ks.x (k int, PRIMARY KEY (k, k))
+CREATE TABLE ks.x (k int PRIMARY KEY, s int STATIC)
+CREATE TABLE ks.x (k int, c int STATIC, PRIMARY KEY (k, c))
+CREATE TABLE ks.x (k set<int> PRIMARY KEY)
+CREATE TABLE ks.x (k duration PRIMARY KEY)
+CREATE TABLE ks.x (k int, c tuple<int, duration>, PRIMARY KEY (k, c))
+CREATE TABLE ks.x (k int PRIMARY KEY, v set<duration>)
+CREATE TABLE ks.x (k int PRIMARY KEY, v set<set<int>>)
+CREATE TABLE ks.x (k int PRIMARY KEY, v frozen<int>)
+CREATE TABLE ks.x (k int PRIMARY KEY, v map<int>)
+CREATE TABLE ks.x (k int PRIMARY KEY, v int<int>)
+CREATE TABLE ks.x (k int PRIMARY KEY, v missing)
+CREATE TABLE ks.x (k int PRIMARY KEY, select int)
+CREATE TABLE ks.x (k int, c int, d int, PRIMARY KEY (k, c, d)) WITH CLUSTERING ORDER BY (d DESC)
+CREATE TABLE ks.x (k int, c int, v int, PRIMARY KEY (k, c)) WITH CLUSTERING ORDER BY (v DESC)
+CREATE TABLE ks.x (k int, c int, PRIMARY KEY (k, c)) WITH CLUSTERING ORDER BY (c)
+CREATE TABLE ks.x (k int PRIMARY KEY) WITH other = 1
+CREATE TABLE ks.x (k int PRIMARY KEY) WITH comment = 'a' AND comment = 'b'
+CREATE TABLE ks.x (k int PRIMARY KEY) WITH gc_grace_seconds = -1
+CREATE TABLE ks.x (k int PRIMARY KEY) WITH gc_grace_seconds = 'long'
+CREATE TABLE ks.x (k int PRIMARY KEY) WITH default_time_to_live = 630720001
+CREATE TABLE ks.names (key int PRIMARY KEY, type int, ttl int, values int, "a""b" int, p1 int, count int, list int, text text, distinct int, json int, t tuple<int, list<int>>, f frozen<map<int, set<varchar>>>,)
+SELECT table_name, column_name, clustering_order, kind, position, type FROM system_schema.columns WHERE keyspace_name = 'differential'
+SELECT table_name, comment, flags, gc_grace_seconds, default_time_to_live FROM system_schema.tables WHERE keyspace_name = 'differential'
+SELECT * FROM ks.names
+SELECT distinct, json, count, ttl FROM ks.names
+SELECT json FROM ks.names
+SELECT distinct key FROM ks.names
+
+-- ALTER and TRUNCATE
+INSERT INTO ks.t (k, c, d, s, v, m, e, "Quoted") VALUES (1, 1, 'a', 5, 6, {2: 'b', 1: 'a'}, {'b', 'a', 'b'}, 0xCAfe)
+ALTER TABLE ks.t ADD a int
+ALTER TABLE ks.t ADD a int
+ALTER TABLE ks.t ADD IF NOT EXISTS (a int, b text STATIC)
+ALTER TABLE ks.t ADD (z int, z int)
+ALTER TABLE ks.names ADD s int STATIC
+ALTER TABLE ks.x ADD a int
+ALTER TABLE IF EXISTS ks.x ADD a int
+SELECT * FROM ks.t
+ALTER TABLE ks.t DROP v
+ALTER TABLE ks.t DROP v
+ALTER TABLE ks.t DROP IF EXISTS v
+ALTER TABLE ks.t DROP c
+SELECT v FROM ks.t
+ALTER TABLE ks.t ADD v int
+SELECT * FROM ks.t
+ALTER TABLE ks.t WITH comment = 'new' AND default_time_to_live = 15000
+INSERT INTO ks.t (k, c, d, a) VALUES (2, 1, 'a', 1)
+INSERT INTO ks.t (k, c, d, a) VALUES (2, 2, 'a', 1) USING TTL 0
+SELECT c, ttl(a) FROM ks.t WHERE k = 2
+TRUNCATE ks.t
+TRUNCATE TABLE ks.x
+SELECT count(*), k FROM ks.t
+DROP TABLE ks.x
+DROP TABLE IF EXISTS ks.x
+DROP TABLE IF EXISTS differential_x.x
+
+-- Literals
+CREATE TABLE ks.l (k int PRIMARY KEY, a ascii, i inet, ts timestamp, d date, t time, du duration, u uuid, tu timeuuid, f float, de decimal, b blob, tx text, bi bigint, vi varint, tp tuple<int, text>, li frozen<list<int>>)
+INSERT INTO ks.l (k, tx, f, de, tp, li) VALUES (1, $$it's$$, 1., 1.50, (1), [2, 1, 2])
+INSERT INTO ks.l (k, ts, d, t) VALUES (2, '2020-01-02 03:04+0000', '2020-1-2', '1:2:3')
+INSERT INTO ks.l (k, ts) VALUES (3, '2020-01-02 03:04:05.6Z')
+INSERT INTO ks.l (k, ts) VALUES (4, '2020-01-02T03:04:05-08:00')
+INSERT INTO ks.l (k, ts) VALUES (5, '2020-01-02 03:04:05 UTC')
+INSERT INTO ks.l (k, ts) VALUES (6, '2020-01-02 03:04:05.123456+00')
+INSERT INTO ks.l (k, ts, i) VALUES (7, '', '')
+INSERT INTO ks.l (k, ts, d, t) VALUES (8, '12345', '5', '5')
+INSERT INTO ks.l (k, ts) VALUES (9, '2020-13-01')
+INSERT INTO ks.l (k, ts) VALUES (9, 'tomorrow')
+INSERT INTO ks.l (k, d) VALUES (9, '2021-02-29')
+INSERT INTO ks.l (k, d) VALUES (9, -1)
+INSERT INTO ks.l (k, d) VALUES (9, '')
+INSERT INTO ks.l (k, t) VALUES (9, '24:00:00')
+INSERT INTO ks.l (k, t) VALUES (9, '10:00')
+INSERT INTO ks.l (k, a) VALUES (9, 'é')
+INSERT INTO ks.l (k, tu) VALUES (9, 00000000-0000-4000-8000-000000000000)
+INSERT INTO ks.l (k, u) VALUES (9, '00000000-0000-4000-8000-000000000000')
+INSERT INTO ks.l (k, du) VALUES (10, P2W)
+INSERT INTO ks.l (k, du) VALUES (11, P0001-02-03T04:05:06)
+INSERT INTO ks.l (k, du) VALUES (12, -PT1H2S)
+INSERT INTO ks.l (k, du) VALUES (13, 1Y2MO3µs)
+INSERT INTO ks.l (k, du) VALUES (14, 1s1h)
+INSERT INTO ks.l (k, du) VALUES (15, '1h')
+INSERT INTO ks.l (k, du) VALUES (16, 5)
+INSERT INTO ks.l (k, du) VALUES (17, 9999999999mo)
+INSERT INTO ks.l (k, de) VALUES (18, NaN)
+INSERT INTO ks.l (k, f) VALUES (19, -NaN)
+INSERT INTO ks.l (k, bi, vi, b) VALUES (20, (bigint) 5, (int) 5, (int) 5)
+INSERT INTO ks.l (k, bi) VALUES (21, (int) 5)
+INSERT INTO ks.l (k, tp) VALUES (22, (1, 'a', 2))
+INSERT INTO ks.l (k, li) VALUES (22, [1, null])
+INSERT INTO ks.l (k, li) VALUES (22, {1})
+INSERT INTO ks.l (k, tu, u) VALUES (23, minTimeuuid('2020-01-01+0000'), maxTimeuuid(1000))
+INSERT INTO ks.l (k, ts, bi) VALUES (24, toTimestamp(minTimeuuid(1234)), token(7))
+INSERT INTO ks.l (k, ts) VALUES (25, toTimestamp(a1b2c3d4-0000-11f0-bf00-7f0000000001))
+INSERT INTO ks.l (k, tx) VALUES (26, now())
+INSERT INTO ks.l (k, tu) VALUES (26, uuid())
+INSERT INTO ks.l (k, tu) VALUES (26, now(1))
+INSERT INTO ks.l (k, tu) VALUES (26, missing())
+INSERT INTO ks.l (k, tx) VALUES (26, a)
+INSERT INTO ks.l (k, tx) VALUES (26)
+INSERT INTO ks.l (k, tx, tx) VALUES (26, 'a', 'b')
+INSERT INTO ks.l (k, tx) VALUES (26, ?)
+INSERT INTO ks.l (k) VALUES (27) USING TIMESTAMP -9223372036854775808
+INSERT INTO ks.l (k) VALUES (28) USING TTL '5'
+INSERT INTO ks.l (k) VALUES ((29))
+SELECT * FROM ks.l
+
+-- Statement forms
+select /* comment */ K from ks.l where k=1;;
+SELECT k FROM ks.l WHERE (k = 1) ALLOW FILTERING
+SELECT k FROM ks.l WHERE k = 1 AND token(k) > 0
+SELECT k FROM ks.l WHERE k IN (1, 2, 3) AND token(k) < 0
+SELECT k FROM ks.l WHERE token(k) IN (1)
+SELECT k FROM ks.l WHERE token(tx) > 1
+SELECT k FROM ks.l WHERE k != 1
+SELECT k FROM ks.l WHERE k = null
+SELECT * FROM ks.t WHERE k = 1 AND c = null
+SELECT * FROM ks.t WHERE k IN (1, 2) ORDER BY c ASC
+SELECT * FROM ks.t WHERE k IN (1, 2) ORDER BY c ASC LIMIT 1
+SELECT count(*) FROM ks.t WHERE k IN (1, 2) ORDER BY c ASC
+SELECT k FROM ks.l WHERE k = 1 OR k = 2
+SELECT k FROM ks.l LIMIT 2147483648
+SELECT k FROM ks.l LIMIT 1.5
+SELECT COUNT(1) AS total, (int) 1, system.token(k) FROM ks.l
+SELECT 1 FROM ks.l
+SELECT writetime(1) FROM ks.l
+SELECT toTimestamp(tx) FROM ks.l
+SELECT k, to_timestamp(d), minTimeuuid(ts) FROM ks.l
+SELECT *, k FROM ks.l
+SELECT k FROM ks.missing
+SELECT 'unterminated FROM ks.l
+SELECT k FROM ks.l; SELECT k FROM ks.l
+;
+UPDATE ks.l SET k = 2 WHERE k = 1
+UPDATE ks.l SET bi = bi + 1 WHERE k = 1
+UPDATE ks.l SET bi = bi -1 WHERE k = 1
+UPDATE ks.l SET bi = vi + 1 WHERE k = 1
+UPDATE ks.l SET bi = 1 WHERE token(k) = 1
+UPDATE ks.l SET bi = 1
+UPDATE ks.t SET e = {'a'} + e WHERE k = 1 AND c = 1 AND d = 'a'
+DELETE k FROM ks.l WHERE k = 1
+DELETE FROM ks.l USING TTL 5 WHERE k = 1
+BEGIN BATCH APPLY BATCH
+BEGIN BATCH USING TTL 5 INSERT INTO ks.l (k) VALUES (1) APPLY BATCH
+BEGIN BATCH SELECT * FROM ks.l APPLY BATCH
+BEGIN COUNTER BATCH INSERT INTO ks.l (k) VALUES (1) APPLY BATCH
+DESCRIBE TABLE ks.missing
+DESCRIBE KEYSPACE differential_x
