@@ -93,3 +93,6 @@ server CPU in µs per operation.
 | delete-row | 9,300 | 527 | 8,797 | 593 | 6,047 | 871 |
 | delete-range | 10,852 | 473 | 10,233 | 507 | 6,304 | 830 |
 | delete-partition | 13,765 | 373 | 9,872 | 525 | 7,345 | 707 |
+
+Some QUORUM cells are below their ALL cells, most clearly `point-read`, `point-read-simple` and `map-put`. QUORUM ran
+first, directly after the warm-up's writes; the cause was not investigated. Use the higher of the two as the reference.
