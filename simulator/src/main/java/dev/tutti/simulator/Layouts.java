@@ -1,0 +1,98 @@
+package dev.tutti.simulator;
+
+import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.simulator.cluster.ClusterLayout;
+import dev.tutti.storage.StorageSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** The cluster layouts and node settings of simulations. */
+public final class Layouts {
+    private static final int KIB = 1 << 10;
+    private static final int RACK_COUNT = 3;
+    private static final int MIN_GRACE_SECONDS = 2;
+    private static final Duration MAX_CLOCK_OFFSET = Duration.ofMillis(400);
+    private static final Duration DISK_LATENCY = Duration.ofMillis(1);
+
+    private Layouts() {}
+
+    /** Returns a small cluster whose limits are so low that a few seconds of traffic reach all of them. */
+    static ClusterLayout drawLayout(RandomGenerator random) {
+        int nodeCount = drawOne(random, 1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7);
+        int rangeCount = drawOne(random, 2, 4, 8, 16);
+        var storage = new StorageSettings(
+                rangeCount,
+                drawOne(random, 1, 2, 4, 64) * KIB,
+                drawOne(random, 0, 2, 64) * KIB,
+                drawOne(random, 1, 64) * KIB,
+                drawOne(random, 64, 256, 4 * KIB),
+                drawOne(random, 16, 32, 64) * KIB,
+                drawOne(random, 128, 512) * KIB,
+                drawOne(random, 4, 64, 64) * KIB,
+                drawOne(random, 0, 800_000, 5_000_000),
+                drawOne(random, 0, 4 * KIB),
+                Duration.ofMillis(drawOne(random, 200, 1_000)).toNanos());
+        var request = new RequestSettings(
+                Duration.ofMillis(drawOne(random, 200, 1_000, 2_000)),
+                RequestSettings.DEFAULT.minHedgeDelay(),
+                drawOne(random, 4, 1_000, 1_000),
+                drawOne(random, 8, 1_000, 1_000) * KIB,
+                drawOne(random, 0, 2, 1_000) * KIB);
+        Duration probeInterval = Duration.ofMillis(drawOne(random, 150, 300, 600));
+        return new ClusterLayout(
+                nodeCount,
+                drawOne(random, 1, 2, 3, 3, 5),
+                drawOne(random, 1, 2),
+                Math.min(nodeCount, drawOne(random, 1, 2, 3, 3, 3, 3, 4, 5)),
+                random.nextInt(MIN_GRACE_SECONDS, 6),
+                Duration.ofMillis(drawOne(random, 1, 4, 20)),
+                new NodeSettings(
+                        createClusterSettings(rangeCount, probeInterval),
+                        _ -> storage,
+                        ConvergenceSettings.DEFAULT,
+                        request));
+    }
+
+    /** Returns a small cluster for scripted scenarios. */
+    public static ClusterLayout createFixedLayout(int nodeCount, int replicationFactor, int graceSeconds) {
+        var settings = new NodeSettings(
+                createClusterSettings(8, Duration.ofMillis(200)),
+                StorageSettings::createTiny,
+                ConvergenceSettings.DEFAULT,
+                RequestSettings.DEFAULT);
+        return new ClusterLayout(nodeCount, RACK_COUNT, 1, replicationFactor, graceSeconds, DISK_LATENCY, settings);
+    }
+
+    /** Returns a cluster with the production settings, apart from storage limits that let it fit one heap. */
+    static ClusterLayout createFleetLayout(int nodeCount) {
+        var settings = new NodeSettings(
+                ClusterSettings.DEFAULT,
+                StorageSettings::createTiny,
+                ConvergenceSettings.DEFAULT,
+                RequestSettings.DEFAULT);
+        return new ClusterLayout(
+                nodeCount, RACK_COUNT, 1, 3, ClusterSettings.DEFAULT.minGraceSeconds(), DISK_LATENCY, settings);
+    }
+
+    private static ClusterSettings createClusterSettings(int rangeCount, Duration probeInterval) {
+        ClusterSettings defaults = ClusterSettings.DEFAULT;
+        return new ClusterSettings(
+                defaults.clusterName(),
+                defaults.dataCenter(),
+                defaults.rack(),
+                List.of(),
+                null,
+                rangeCount,
+                MIN_GRACE_SECONDS,
+                probeInterval,
+                MAX_CLOCK_OFFSET);
+    }
+
+    private static int drawOne(RandomGenerator random, int... values) {
+        return values[random.nextInt(values.length)];
+    }
+}

@@ -1,0 +1,129 @@
+package dev.tutti.simulator;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.ReplicaInspector;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.workload.Workload;
+import dev.tutti.storage.StorageException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What a cluster must achieve by itself once its faults and its workload have ended. */
+final class RecoveryCheck {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryCheck.class);
+
+    /** How far the stamp of a write may be ahead of the true time, in multiples of maxClockOffset. */
+    private static final int MAX_STAMP_ERROR_FACTOR = 2;
+
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+
+    RecoveryCheck(SimulatedCluster cluster, Workload workload) {
+        this.cluster = cluster;
+        this.workload = workload;
+    }
+
+    /** Requires identical copies as soon as the watermarks say so, before any read could repair them. */
+    void requireConvergence() {
+        LOGGER.info("waiting for convergence");
+        cluster.waitUntilNone(() ->
+                workload.getPendingCount() == 0 ? Optional.empty() : Optional.of("a request has not been answered"));
+        cluster.getHistory().check();
+        Duration maxClockOffset = cluster.getLayout().settings().cluster().maxClockOffset();
+        long maxStampMicros = cluster.getTrueWallMicros() + MAX_STAMP_ERROR_FACTOR * maxClockOffset.toNanos() / 1_000;
+        cluster.waitUntilNone(() -> cluster.findUnsettledState(maxStampMicros)
+                .or(() -> inspectReplicas(inspector -> {
+                    inspector.requireIdenticalCopies();
+                    return Optional.empty();
+                })));
+    }
+
+    /** Requires every partition to be readable at ALL. The history check judges the answers. */
+    void readAllPartitions() {
+        LOGGER.info("reading all partitions");
+        for (String table : SimulatedCluster.TABLES) {
+            for (PartitionKey key : workload.listKeys(cluster.getTable(table).id())) {
+                retryUntilSuccessful(
+                        "a read at ALL fails",
+                        node -> workload.connect(node)
+                                .read(key, ConsistencyLevel.ALL)
+                                .thenApply(atoms -> atoms != null));
+            }
+        }
+    }
+
+    /** Requires each node to coordinate a write at ALL. */
+    void requireWritesThroughEveryNode() {
+        for (SimulatedNode node : cluster.getNodes()) {
+            retryUntilSuccessful("a write at ALL fails", _ -> node.isServing() ? deleteCell(node) : skip(node));
+        }
+    }
+
+    private CompletableFuture<Boolean> deleteCell(SimulatedNode node) {
+        TableMetadata table = cluster.getTable(SimulatedCluster.TABLES.getFirst());
+        var cell = new Cell(Cell.ROW_COUNT - 1, Cell.FIRST_COLUMN, Cell.NO_PATH);
+        return workload.connect(node)
+                .write(
+                        Workload.createKey(table.id(), 0),
+                        ConsistencyLevel.ALL,
+                        timestamp -> List.of(Atom.ofCellTombstone(cell, timestamp)))
+                .thenApply(outcome -> outcome == Outcome.ACKNOWLEDGED);
+    }
+
+    private static CompletableFuture<Boolean> skip(SimulatedNode node) {
+        return CompletableFuture.completedFuture(node.isRetired());
+    }
+
+    /** Requires compaction to remove all tombstones and expired cells, and former owners to drop their data. */
+    void requirePurge() {
+        LOGGER.info("waiting for the purge");
+        long graceMicros = cluster.getLatestMetadata().getTables().stream()
+                .mapToLong(table -> table.gracePolicy().graceMicros())
+                .max()
+                .orElseThrow();
+        cluster.waitUntilSettled(cluster.getTrueWallMicros() + graceMicros);
+        cluster.waitUntilNone(() -> {
+            for (SimulatedNode node : cluster.getNodes()) {
+                if (node.isServing()) {
+                    cluster.getSimulation().runUntil(node.call(DataNode::compact)::isDone);
+                }
+            }
+            return cluster.findUnsettledState(Long.MIN_VALUE).or(() -> inspectReplicas(ReplicaInspector::findGarbage));
+        });
+    }
+
+    /** Cuts the power of all nodes, so that what follows sees only what is durable, after log replay. */
+    void restartAllNodes() {
+        LOGGER.info("restarting all nodes");
+        cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    }
+
+    private Optional<String> inspectReplicas(Function<ReplicaInspector, Optional<String>> inspection) {
+        try {
+            return inspection.apply(new ReplicaInspector(cluster));
+        } catch (StorageException e) {
+            return Optional.of("a scan fails: " + e.getMessage());
+        }
+    }
+
+    private void retryUntilSuccessful(String obstacle, Function<SimulatedNode, CompletableFuture<Boolean>> request) {
+        cluster.waitUntilNone(() -> {
+            boolean isSuccessful = cluster.drawNode(SimulatedNode::isServing)
+                    .map(node -> cluster.getSimulation().await(request.apply(node)))
+                    .orElse(false);
+            return isSuccessful ? Optional.empty() : Optional.of(obstacle);
+        });
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tutti.simulator;
+
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.fault.FaultSchedule;
+import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.trace.Trace;
+import dev.tutti.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
+
+/** Runs a random cluster under a random workload and random faults, heals it, and checks every promise. */
+public final class SeededRun {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SeededRun.class);
+
+    /**
+     * @param failure the broken promise or the unexpected exception; null if the run passed
+     * @param traceHash equal for all runs of one seed on one build
+     */
+    public record Result(
+            long seed,
+            @Nullable Throwable failure,
+            long traceHash,
+            long eventCount,
+            History.Counts counts,
+            Trace trace) {}
+
+    private SeededRun() {}
+
+    /** Runs on the calling thread, and keeps log lines of logLevel and above. */
+    public static Result run(long seed, Level logLevel) {
+        var simulation = new Simulation(seed);
+        var history = new History(simulation);
+        try (var trace = new Trace(simulation, logLevel)) {
+            Throwable failure = null;
+            try {
+                runPhases(simulation, history);
+            } catch (RuntimeException | AssertionError | StackOverflowError e) {
+                failure = e;
+            }
+            return new Result(
+                    seed,
+                    failure,
+                    simulation.getTraceHash(),
+                    simulation.getEventCount(),
+                    history.countOperations(),
+                    trace);
+        }
+    }
+
+    private static void runPhases(Simulation simulation, History history) {
+        RandomGenerator random = simulation.createRandom();
+        var cluster = new SimulatedCluster(simulation, Layouts.drawLayout(random), history);
+        LOGGER.info("{}", cluster.getLayout());
+        cluster.form();
+
+        var workload = new Workload(cluster, random.nextInt(2, 25), Duration.ofMillis(random.nextInt(25, 150)));
+        workload.start();
+        var faults = new FaultSchedule(cluster);
+        simulation.runFor(Duration.ofMillis(random.nextInt(3_000, 15_000)));
+        LOGGER.info("healing");
+        faults.heal();
+        simulation.runFor(Duration.ofMillis(random.nextInt(1_500)));
+        workload.stop();
+
+        var recovery = new RecoveryCheck(cluster, workload);
+        recovery.requireConvergence();
+        recovery.readAllPartitions();
+        history.check();
+        recovery.requireWritesThroughEveryNode();
+        recovery.requirePurge();
+        recovery.restartAllNodes();
+        recovery.requireConvergence();
+        recovery.readAllPartitions();
+        history.check();
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tutti.simulator.cluster;
+
+import dev.tutti.replication.NodeSettings;
+import java.time.Duration;
+
+/**
+ * How a simulated cluster starts.
+ *
+ * @param maxShardCount each node gets from one to this many shards
+ * @param settings shared by all nodes, apart from rack, seeds and replaced address
+ */
+public record ClusterLayout(
+        int nodeCount,
+        int rackCount,
+        int maxShardCount,
+        int replicationFactor,
+        int graceSeconds,
+        Duration maxDiskLatency,
+        NodeSettings settings) {}

@@ -1,0 +1,231 @@
+package dev.tutti.simulator.cluster;
+
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.core.simulation.SimulatedClock;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.replication.NodeSettings;
+import dev.tutti.replication.convergence.ConvergenceStatus;
+import dev.tutti.simulator.model.History;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The nodes of one simulation, with an observer's view of their metadata and progress. */
+public final class SimulatedCluster {
+    public static final String KEYSPACE = "music";
+    public static final List<String> TABLES = List.of("likes", "playlists");
+
+    /** Their ids match the columns of {@link dev.tutti.simulator.model.Cell}; the key columns follow them. */
+    private static final List<ColumnDefinition> COLUMNS = List.of(
+            new ColumnDefinition("first", ColumnKind.REGULAR, "blob", false),
+            new ColumnDefinition("second", ColumnKind.REGULAR, "blob", false),
+            new ColumnDefinition("collection", ColumnKind.REGULAR, "map<tinyint, blob>", false),
+            new ColumnDefinition("partition", ColumnKind.PARTITION_KEY, "blob", false),
+            new ColumnDefinition("row", ColumnKind.CLUSTERING, "tinyint", false));
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedCluster.class);
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(3);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final int SEED_COUNT = 3;
+
+    private final Simulation simulation;
+    private final ClusterLayout layout;
+    private final RandomGenerator random;
+    private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final MetadataAgreement agreement = new MetadataAgreement();
+    private final History history;
+    private @Nullable ClusterMetadata latestMetadata;
+    private BiConsumer<SimulatedNode, Throwable> failureHandler = (node, failure) -> {
+        throw new AssertionError("node " + node + " stopped: " + failure, failure);
+    };
+
+    public SimulatedCluster(Simulation simulation, ClusterLayout layout, History history) {
+        this.history = history;
+        this.simulation = simulation;
+        this.layout = layout;
+        random = simulation.createRandom();
+        for (int index = 0; index < layout.nodeCount(); index++) {
+            addNode("rack" + index % layout.rackCount());
+        }
+    }
+
+    public Simulation getSimulation() {
+        return simulation;
+    }
+
+    public History getHistory() {
+        return history;
+    }
+
+    public ClusterLayout getLayout() {
+        return layout;
+    }
+
+    public long getTrueWallMicros() {
+        return SimulatedClock.getTrueWallMicros(simulation);
+    }
+
+    /** Starts all nodes together, waits until they serve, and creates {@link #KEYSPACE} and {@link #TABLES}. */
+    public void form() {
+        nodes.forEach(SimulatedNode::start);
+        waitUntilSettled(Long.MIN_VALUE);
+        apply(new SchemaChange.CreateKeyspace(KEYSPACE, createReplication(layout.replicationFactor())));
+        TABLES.forEach(table -> apply(createTableChange(table)));
+    }
+
+    public static Replication createReplication(int factor) {
+        return new Replication(Replication.Strategy.NETWORK_TOPOLOGY, factor);
+    }
+
+    public SchemaChange createTableChange(String table) {
+        return new SchemaChange.CreateTable(KEYSPACE, table, COLUMNS, new TableOptions(layout.graceSeconds(), 0, ""));
+    }
+
+    /** Adds a machine at a new address, without starting it. */
+    public SimulatedNode addNode(String rack) {
+        int number = nodes.size() + 1;
+        var machine = simulation.addMachine("10.0." + number / 256 + "." + number % 256);
+        var node = new SimulatedNode(this, machine, rack, 1 + random.nextInt(layout.maxShardCount()));
+        nodes.add(node);
+        return node;
+    }
+
+    /** Returns the nodes that are not retired, in the order in which they were added. */
+    public List<SimulatedNode> getNodes() {
+        return listNodes(_ -> true);
+    }
+
+    public List<SimulatedNode> listNodes(Predicate<SimulatedNode> filter) {
+        return nodes.stream()
+                .filter(node -> !node.isRetired() && filter.test(node))
+                .toList();
+    }
+
+    public Optional<SimulatedNode> drawNode(Predicate<SimulatedNode> filter) {
+        List<SimulatedNode> candidates = listNodes(filter);
+        return candidates.isEmpty() ? Optional.empty() : Optional.of(candidates.get(random.nextInt(candidates.size())));
+    }
+
+    /** Returns the highest epoch that any serving node has published. */
+    public ClusterMetadata getLatestMetadata() {
+        return Objects.requireNonNull(latestMetadata, "the cluster has not been founded");
+    }
+
+    public TableMetadata getTable(String name) {
+        return Objects.requireNonNull(getLatestMetadata().getTable(KEYSPACE, name), name);
+    }
+
+    /** Proposes a change through a random serving node. The result fails if there is none, or if its process ends. */
+    public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
+        LOGGER.info("proposing {}", change);
+        return drawNode(SimulatedNode::isServing)
+                .map(node -> node.call(dataNode -> dataNode.getCluster().propose(change)))
+                .orElseGet(() -> CompletableFuture.failedFuture(new IllegalStateException("no node is serving")));
+    }
+
+    /** Proposes a change that must succeed, and runs the simulation until it has. */
+    public void apply(MetadataChange change) {
+        observeMetadata(simulation.await(propose(change)));
+    }
+
+    /** Sets what happens when a node stops itself or fails to start. By default the simulation fails. */
+    public void setFailureHandler(BiConsumer<SimulatedNode, Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+    }
+
+    /** Runs the simulation until findObstacle returns none, and fails with the last one after three minutes. */
+    public void waitUntilNone(Supplier<Optional<String>> findObstacle) {
+        long deadlineNanos = simulation.getNowNanos() + PROGRESS_TIMEOUT.toNanos();
+        for (Optional<String> obstacle = findObstacle.get(); obstacle.isPresent(); obstacle = findObstacle.get()) {
+            if (simulation.getNowNanos() > deadlineNanos) {
+                throw new AssertionError("no progress: " + obstacle.get());
+            }
+            simulation.runFor(POLL_INTERVAL);
+        }
+    }
+
+    public void waitUntilSettled(long minWatermarkMicros) {
+        waitUntilNone(() -> findUnsettledState(minWatermarkMicros));
+    }
+
+    /**
+     * Describes why the cluster is not settled. It is once every node serves all its ranges at the latest epoch, no
+     * range moves, and every range watermark has reached minWatermarkMicros.
+     */
+    public Optional<String> findUnsettledState(long minWatermarkMicros) {
+        List<SimulatedNode> activeNodes = getNodes();
+        List<SimulatedNode> stoppedNodes = listNodes(node -> !node.isServing());
+        if (!stoppedNodes.isEmpty()) {
+            return Optional.of("nodes are not serving: " + stoppedNodes);
+        }
+        ClusterMetadata metadata = getLatestMetadata();
+        if (metadata.countRanges(ReplicaSet::isMoving) > 0
+                || metadata.getNodes().size() != activeNodes.size()
+                || metadata.getNodes().stream().anyMatch(member -> member.state() != NodeState.NORMAL)) {
+            return Optional.of("the ring is changing: nodes " + activeNodes + ", members " + metadata.getNodes());
+        }
+        return activeNodes.stream()
+                .flatMap(node -> findUnsettledState(node, minWatermarkMicros).stream())
+                .findFirst();
+    }
+
+    private Optional<String> findUnsettledState(SimulatedNode node, long minWatermarkMicros) {
+        if (node.getMetadata().getEpoch() < getLatestMetadata().getEpoch()) {
+            return Optional.of("metadata is stale at " + node);
+        }
+        for (int shard = 0; shard < node.getShardCount(); shard++) {
+            ConvergenceStatus status =
+                    node.getDataNode().getShard(shard).convergence().getStatus();
+            if (!status.unreadyRanges().isEmpty() || status.minWatermarkMicros() < minWatermarkMicros) {
+                return Optional.of("convergence lags at " + node + "#" + shard + ": " + status);
+            }
+        }
+        return Optional.empty();
+    }
+
+    NodeSettings createSettings(SimulatedNode node, @Nullable String replacedAddress) {
+        // Once the cluster exists, an operator lists current members as seeds.
+        List<String> seeds = listNodes(seed -> latestMetadata == null || seed.findMember() != null).stream()
+                .limit(SEED_COUNT)
+                .map(SimulatedNode::getAddress)
+                .toList();
+        NodeSettings settings = layout.settings();
+        return new NodeSettings(
+                settings.cluster().withNode(node.getRack(), seeds, replacedAddress),
+                settings.storageByRangeCount(),
+                settings.convergence(),
+                settings.request());
+    }
+
+    void observeMetadata(ClusterMetadata metadata) {
+        if (latestMetadata == null || metadata.getEpoch() > latestMetadata.getEpoch()) {
+            latestMetadata = metadata;
+            history.recordDrops(metadata);
+        }
+        agreement.checkEpoch(metadata);
+    }
+
+    void handleNodeFailure(SimulatedNode node, Throwable failure) {
+        LOGGER.info("node {} stopped: {}", node, failure.toString());
+        failureHandler.accept(node, failure);
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tutti.simulator.cluster;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.simulation.SimulatedMachine;
+import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.NodeEnvironment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A machine that runs a production {@link DataNode}, in the role that the server has in production. */
+public final class SimulatedNode {
+    public static final Path DATA_DIRECTORY = Path.of("/data");
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedNode.class);
+
+    private final SimulatedCluster cluster;
+    private final SimulatedMachine machine;
+    private final String rack;
+    private final int shardCount;
+    private final List<CompletableFuture<?>> pendingCalls = new ArrayList<>();
+    private @Nullable String replacedAddress;
+    private @Nullable SimulatedProcess process;
+    private @Nullable DataNode dataNode;
+    private boolean isRetired;
+    private boolean isLeaving;
+
+    SimulatedNode(SimulatedCluster cluster, SimulatedMachine machine, String rack, int shardCount) {
+        this.cluster = cluster;
+        this.machine = machine;
+        this.rack = rack;
+        this.shardCount = shardCount;
+    }
+
+    public SimulatedMachine getMachine() {
+        return machine;
+    }
+
+    public String getAddress() {
+        return machine.getAddress();
+    }
+
+    public String getRack() {
+        return rack;
+    }
+
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    public boolean isRunning() {
+        return machine.isRunning();
+    }
+
+    /** Returns whether the node has finished starting, and so would accept clients. */
+    public boolean isServing() {
+        return dataNode != null;
+    }
+
+    /** Returns whether the node is out of service for good. */
+    public boolean isRetired() {
+        return isRetired;
+    }
+
+    /** Returns whether an operator has ever asked the node to leave. The request may have failed. */
+    public boolean isLeaving() {
+        return isLeaving;
+    }
+
+    public void markLeaving() {
+        isLeaving = true;
+    }
+
+    public SimulatedProcess getProcess() {
+        return Objects.requireNonNull(process, "the node has never started");
+    }
+
+    public DataNode getDataNode() {
+        return Objects.requireNonNull(dataNode, "the node is not serving");
+    }
+
+    public ClusterMetadata getMetadata() {
+        return getDataNode().getCluster().getMetadata();
+    }
+
+    /** Returns the member at this address in the cluster's latest epoch. */
+    public @Nullable NodeInfo findMember() {
+        return cluster.getLatestMetadata().getNodeByAddress(getAddress());
+    }
+
+    public int getNodeId() {
+        return Objects.requireNonNull(findMember(), "the node is not a member").id();
+    }
+
+    /** Makes later starts pass {@code --replace}. */
+    public void setReplacedAddress(@Nullable String replacedAddress) {
+        this.replacedAddress = replacedAddress;
+    }
+
+    public void start() {
+        LOGGER.info("starting {}", this);
+        SimulatedProcess newProcess = machine.startProcess();
+        process = newProcess;
+        newProcess.setMaxDiskLatencyNanos(cluster.getLayout().maxDiskLatency().toNanos());
+        newProcess.addExitListener(this::handleExit);
+        newProcess.setFailureHandler(failure -> cluster.handleNodeFailure(this, failure));
+        var environment = new NodeEnvironment(
+                createLoop(Endpoint.CONTROL_SHARD),
+                IntStream.range(0, shardCount).mapToObj(this::createLoop).toList(),
+                newProcess.getFileSystem(),
+                DATA_DIRECTORY);
+        newProcess.runTask(() -> {
+            var _ = DataNode.start(environment, cluster.createSettings(this, replacedAddress))
+                    .thenCompose(this::serve)
+                    .whenComplete(
+                            (_, failure) -> environment.control().eventLoop().execute(() -> exit(failure)));
+        });
+    }
+
+    /** Cuts the power, and marks the node as never to be started again by the supervisor. */
+    public void retire() {
+        isRetired = true;
+        machine.losePower();
+    }
+
+    /** Runs an operator's call on the control loop. The result fails if the process ends first. */
+    public <T> CompletableFuture<T> call(Function<DataNode, ? extends CompletableFuture<? extends T>> operation) {
+        DataNode target = getDataNode();
+        CompletableFuture<T> result = Futures.callOn(
+                getProcess().getLoop(Endpoint.CONTROL_SHARD),
+                () -> operation.apply(target).thenApply(value -> value));
+        pendingCalls.removeIf(CompletableFuture::isDone);
+        pendingCalls.add(result);
+        return result;
+    }
+
+    private NodeEnvironment.Loop createLoop(int shard) {
+        return new NodeEnvironment.Loop(
+                getProcess().getLoop(shard), getProcess().getTransport(shard));
+    }
+
+    private CompletableFuture<Void> serve(DataNode startedNode) {
+        LOGGER.info("serving");
+        dataNode = startedNode;
+        cluster.observeMetadata(getMetadata());
+        startedNode.getCluster().addMetadataListener(cluster::observeMetadata);
+        return startedNode.getCluster().getTermination();
+    }
+
+    private void exit(@Nullable Throwable failure) {
+        machine.killProcess();
+        if (failure == null) {
+            LOGGER.info("decommissioned");
+            retire();
+        } else {
+            cluster.handleNodeFailure(this, Futures.unwrap(failure));
+        }
+    }
+
+    private void handleExit() {
+        dataNode = null;
+        List<CompletableFuture<?>> calls = List.copyOf(pendingCalls);
+        pendingCalls.clear();
+        calls.forEach(call -> call.cancel(false));
+    }
+
+    @Override
+    public String toString() {
+        return getAddress();
+    }
+}

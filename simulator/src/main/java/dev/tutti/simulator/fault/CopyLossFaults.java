@@ -1,0 +1,186 @@
+package dev.tutti.simulator.fault;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.History;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Faults that destroy one node's data. The promises allow one at a time, so the next waits until the cluster has
+ * settled after the last. Every range must have at least two replicas, and the metadata at least three acceptors.
+ */
+final class CopyLossFaults {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CopyLossFaults.class);
+    private static final long POLL_INTERVAL_NANOS = 200_000_000;
+
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final FaultTimer timer;
+    private final Supervisor supervisor;
+    private final OperatorActions operator;
+    private final RandomGenerator random;
+    private boolean isCopyLost;
+    private @Nullable SimulatedNode corruptNode;
+
+    CopyLossFaults(SimulatedCluster cluster, FaultTimer timer, Supervisor supervisor, OperatorActions operator) {
+        this.cluster = cluster;
+        history = cluster.getHistory();
+        this.timer = timer;
+        this.supervisor = supervisor;
+        this.operator = operator;
+        random = cluster.getSimulation().createRandom();
+    }
+
+    void replaceAtSameAddress() {
+        drawVictim().ifPresent(node -> {
+            supervisor.replaceDisk(node);
+            awaitRecovery();
+        });
+    }
+
+    void replaceAtNewAddress() {
+        drawVictim().ifPresent(node -> {
+            destroyNode(node);
+            addReplacement(node);
+        });
+    }
+
+    void removeNode() {
+        if (operator.canShrink()) {
+            drawVictim().ifPresent(node -> {
+                destroyNode(node);
+                proposeRemoval(node, node.getNodeId());
+            });
+        }
+    }
+
+    /** Copies a running node's disk now, and later restarts the node from that copy. */
+    void restoreOldDisk() {
+        drawVictim().ifPresent(node -> {
+            LOGGER.info("copying the disk of {}", node);
+            SimulatedDisk disk = node.getMachine().getDisk();
+            SimulatedDisk.Image image = disk.createImage();
+            timer.runLater(() -> {
+                LOGGER.info("restoring the old disk of {}", node);
+                node.getMachine().losePower();
+                disk.restore(image);
+                awaitRecovery();
+            });
+        });
+    }
+
+    /** Nothing bounds the time until damage is found, so the first victim stays the only one for the whole run. */
+    void flipBit() {
+        if (corruptNode == null) {
+            corruptNode = drawVictim().orElse(null);
+        }
+        SimulatedNode node = corruptNode;
+        if (node == null) {
+            return;
+        }
+        SimulatedDisk disk = node.getMachine().getDisk();
+        List<Path> files = disk.listFiles();
+        if (files.isEmpty() || node.findMember() == null) {
+            return;
+        }
+        Path file = files.get(random.nextInt(files.size()));
+        byte[] content = disk.readFile(file);
+        int usedLength = content.length;
+        while (usedLength > 0 && content[usedLength - 1] == 0) {
+            usedLength--;
+        }
+        if (usedLength > 0) {
+            int position = random.nextInt(usedLength);
+            LOGGER.info("flipping a bit at {} of {} bytes in {} of {}", position, usedLength, file, node);
+            supervisor.allowCorruption(node);
+            disk.flipBit(file, position);
+        }
+    }
+
+    private Optional<SimulatedNode> drawVictim() {
+        Optional<SimulatedNode> victim = cluster.drawNode(node -> !isCopyLost && node.isServing() && !node.isLeaving());
+        victim.ifPresent(node -> {
+            isCopyLost = true;
+            operator.setProtectedNode(node);
+            history.recordCopyLoss();
+        });
+        return victim;
+    }
+
+    private void awaitRecovery() {
+        long lossMicros = cluster.getTrueWallMicros();
+        pollUntil(() -> cluster.findUnsettledState(lossMicros).isEmpty(), () -> {
+            LOGGER.info("the lost copy has been restored");
+            isCopyLost = false;
+            operator.setProtectedNode(null);
+            history.recordCopyRecovery();
+        });
+    }
+
+    private void destroyNode(SimulatedNode node) {
+        LOGGER.info("destroying {}", node);
+        node.retire();
+        restartOnceExpelled(node, node.getNodeId());
+        awaitRecovery();
+    }
+
+    private SimulatedNode addReplacement(SimulatedNode node) {
+        SimulatedNode replacement = cluster.addNode(node.getRack());
+        LOGGER.info("replacing {} with {}", node, replacement);
+        replacement.setReplacedAddress(node.getAddress());
+        return replacement;
+    }
+
+    /** Retries until the removal is decided. If it is refused as unsafe, the node is replaced instead. */
+    private void proposeRemoval(SimulatedNode node, int nodeId) {
+        NodeInfo member = cluster.getLatestMetadata().getNode(nodeId);
+        if (member == null || member.state() == NodeState.REMOVING) {
+            return;
+        }
+        var _ = cluster.propose(new RingChange.RemoveNode(nodeId)).whenComplete((_, failure) -> {
+            if (failure != null
+                    && Futures.unwrap(failure) instanceof ChangeFailedException refusal
+                    && refusal.getReason() == ChangeFailedException.Reason.UNSAFE) {
+                // An earlier attempt with an unknown outcome may still remove the replacement.
+                addReplacement(node).markLeaving();
+            } else {
+                cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, () -> proposeRemoval(node, nodeId));
+            }
+        });
+    }
+
+    /** Starts the node with its old disk once the cluster has dropped it. It must be refused. */
+    private void restartOnceExpelled(SimulatedNode node, int nodeId) {
+        pollUntil(
+                () -> {
+                    ClusterMetadata metadata = cluster.getLatestMetadata();
+                    NodeInfo member = metadata.getNode(nodeId);
+                    return member == null || !member.address().equals(node.getAddress());
+                },
+                () -> timer.runLater(node::start));
+    }
+
+    private void pollUntil(BooleanSupplier condition, Runnable action) {
+        cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, () -> {
+            if (condition.getAsBoolean()) {
+                action.run();
+            } else {
+                pollUntil(condition, action);
+            }
+        });
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tutti.simulator.fault;
+
+import dev.tutti.core.simulation.NetworkConditions;
+import dev.tutti.simulator.cluster.ClusterLayout;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects faults and operator actions at random times until it is healed. Each run enables a random subset of their
+ * kinds, since a run with few kinds goes deeper into each than a run with all of them.
+ */
+public final class FaultSchedule {
+    /** With fewer nodes, no majority outvotes one wrong clock or one lost acceptor. */
+    private static final int MIN_REDUNDANT_NODE_COUNT = 3;
+
+    private static final int MIN_REDUNDANT_REPLICATION_FACTOR = 2;
+
+    private final SimulatedCluster cluster;
+    private final RandomGenerator random;
+    private final FaultTimer timer;
+    private final List<Runnable> enabledFaults = new ArrayList<>();
+    private final double enablingProbability;
+    private final long meanIntervalNanos;
+    private boolean isHealed;
+
+    /** Starts injecting into a cluster that has formed. */
+    public FaultSchedule(SimulatedCluster cluster) {
+        this.cluster = cluster;
+        random = cluster.getSimulation().createRandom();
+        timer = new FaultTimer(cluster.getSimulation(), Duration.ofMillis(random.nextInt(300, 8_000)));
+        enablingProbability = random.nextDouble(0.1, 0.6);
+        meanIntervalNanos = Duration.ofMillis(random.nextInt(150, 1_200)).toNanos();
+
+        ClusterLayout layout = cluster.getLayout();
+        boolean isRedundant = layout.nodeCount() >= MIN_REDUNDANT_NODE_COUNT
+                && layout.replicationFactor() >= MIN_REDUNDANT_REPLICATION_FACTOR
+                && random.nextInt(4) > 0;
+        var supervisor = new Supervisor(cluster, timer);
+        var faults = new TransientFaults(cluster, timer, supervisor);
+        var operator = isRedundant
+                ? new OperatorActions(cluster, MIN_REDUNDANT_NODE_COUNT, MIN_REDUNDANT_REPLICATION_FACTOR)
+                : new OperatorActions(cluster, 1, 1);
+        enabledFaults.add(operator::compactNode);
+        enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
+        enableSome(faults::killNode, faults::cutNodePower, faults::cutPowerDuringDiskTask);
+        enableSome(faults::cutRackPower, faults::cutAllPower);
+        enableSome(faults::slowDisk, faults::fillDisk, faults::failSync, faults::skewClock);
+        enableSome(operator::flushNode, operator::repairNode, operator::changeGracePeriod);
+        enableSome(operator::joinNodes, operator::decommissionNode, operator::cancelDecommission);
+        enableSome(operator::changeReplicationFactor);
+        if (random.nextInt(3) == 0) {
+            enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
+        }
+        if (isRedundant) {
+            var losses = new CopyLossFaults(cluster, timer, supervisor, operator);
+            enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit);
+            enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
+        }
+        scheduleFault();
+    }
+
+    /** Ends every fault. Stopped nodes restart, and replacements and removals that have begun are completed. */
+    public void heal() {
+        isHealed = true;
+        timer.heal();
+        cluster.getSimulation().getNetwork().setConditions(NetworkConditions.RELIABLE);
+    }
+
+    private void enableSome(Runnable... faults) {
+        for (Runnable fault : faults) {
+            if (random.nextDouble() < enablingProbability) {
+                enabledFaults.add(fault);
+            }
+        }
+    }
+
+    private void scheduleFault() {
+        cluster.getSimulation().schedule((long) (random.nextExponential() * meanIntervalNanos), () -> {
+            if (!isHealed) {
+                enabledFaults.get(random.nextInt(enabledFaults.size())).run();
+                scheduleFault();
+            }
+        });
+    }
+}

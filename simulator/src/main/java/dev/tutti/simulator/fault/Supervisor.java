@@ -1,0 +1,90 @@
+package dev.tutti.simulator.fault;
+
+import dev.tutti.cluster.MembershipException;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restarts stopped nodes, as a service manager and an operator would, and fails the run if a node stops without a
+ * reason that an injected fault explains.
+ */
+final class Supervisor {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
+    private static final long POLL_INTERVAL_NANOS = 50_000_000;
+
+    private final SimulatedCluster cluster;
+    private final FaultTimer timer;
+    private final Set<SimulatedNode> restartingNodes = new HashSet<>();
+    private final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
+    private final Set<SimulatedNode> corruptNodes = new HashSet<>();
+
+    Supervisor(SimulatedCluster cluster, FaultTimer timer) {
+        this.cluster = cluster;
+        this.timer = timer;
+        cluster.setFailureHandler(this::handleFailure);
+        restartStoppedNodes();
+    }
+
+    /** Lets the node stop with an {@link IOException} from now on. */
+    void allowDiskErrors(SimulatedNode node) {
+        nodesWithDiskErrors.add(node);
+    }
+
+    /** Lets the node refuse its disk from now on, upon which it gets an empty one. */
+    void allowCorruption(SimulatedNode node) {
+        corruptNodes.add(node);
+    }
+
+    /** Gives the node an empty disk, with which its next start replaces the member at its address. */
+    void replaceDisk(SimulatedNode node) {
+        LOGGER.info("erasing the disk of {}", node);
+        node.getMachine().losePower();
+        node.getMachine().getDisk().erase();
+        node.setReplacedAddress(node.getAddress());
+        corruptNodes.remove(node);
+    }
+
+    private void restartStoppedNodes() {
+        for (SimulatedNode node : cluster.listNodes(candidate -> !candidate.isRunning())) {
+            if (restartingNodes.add(node)) {
+                timer.runLater(() -> restart(node));
+            }
+        }
+        cluster.getSimulation().schedule(POLL_INTERVAL_NANOS, this::restartStoppedNodes);
+    }
+
+    private void restart(SimulatedNode node) {
+        restartingNodes.remove(node);
+        if (!node.isRetired() && !node.isRunning()) {
+            node.start();
+        }
+    }
+
+    private void handleFailure(SimulatedNode node, Throwable failure) {
+        boolean isDiskError = hasCause(failure, IOException.class);
+        if (hasCause(failure, MembershipException.class) && (node.isRetired() || hasLeft(node))) {
+            node.retire();
+        } else if (corruptNodes.contains(node) && (isDiskError || hasCause(failure, MembershipException.class))) {
+            replaceDisk(node);
+        } else if (!isDiskError || !nodesWithDiskErrors.contains(node)) {
+            throw new AssertionError("node stopped: " + failure, failure);
+        }
+    }
+
+    private static boolean hasLeft(SimulatedNode node) {
+        NodeInfo member = node.findMember();
+        return node.isLeaving() && (member == null || !member.state().isPlaceable());
+    }
+
+    private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
+        return Stream.iterate(failure, cause -> cause != null, Throwable::getCause)
+                .anyMatch(type::isInstance);
+    }
+}

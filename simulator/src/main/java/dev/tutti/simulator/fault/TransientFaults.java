@@ -1,0 +1,182 @@
+package dev.tutti.simulator.fault;
+
+import dev.tutti.core.simulation.NetworkConditions;
+import dev.tutti.core.simulation.SimulatedClock;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.core.simulation.SimulatedNetwork;
+import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Faults that destroy no durable data. Any number of them may hit any number of nodes at once. */
+final class TransientFaults {
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransientFaults.class);
+    private static final double MIN_CLOCK_JUMP_MICROS = 1e6;
+    private static final double MAX_CLOCK_JUMP_MICROS = 10 * 365 * 86_400e6;
+    private static final int MAX_DISK_OPERATIONS_BEFORE_CRASH = 40;
+
+    private final SimulatedCluster cluster;
+    private final SimulatedNetwork network;
+    private final FaultTimer timer;
+    private final Supervisor supervisor;
+    private final RandomGenerator random;
+    private boolean hasWrongClock;
+
+    TransientFaults(SimulatedCluster cluster, FaultTimer timer, Supervisor supervisor) {
+        this.cluster = cluster;
+        this.timer = timer;
+        this.supervisor = supervisor;
+        network = cluster.getSimulation().getNetwork();
+        random = cluster.getSimulation().createRandom();
+    }
+
+    void degradeNetwork() {
+        var conditions = new NetworkConditions(
+                drawProbability(0.3),
+                drawProbability(0.3),
+                drawProbability(0.5),
+                Duration.ofMillis(random.nextBoolean() ? 50 : 10_000));
+        LOGGER.info("degrading the network: {}", conditions);
+        network.setConditions(conditions);
+        timer.runLater(() -> network.setConditions(NetworkConditions.RELIABLE));
+    }
+
+    private double drawProbability(double maxProbability) {
+        return random.nextBoolean() ? 0 : random.nextDouble(maxProbability);
+    }
+
+    void partitionNetwork() {
+        List<String> firstSide = drawAddresses();
+        List<String> secondSide = cluster.listNodes(node -> !firstSide.contains(node.getAddress())).stream()
+                .map(SimulatedNode::getAddress)
+                .toList();
+        LOGGER.info("partitioning {} from {}", firstSide, secondSide);
+        network.partition(firstSide, secondSide);
+        timer.runLater(this::healLinks);
+    }
+
+    void blockLinksOneWay() {
+        List<String> senders = drawAddresses();
+        List<String> targets = drawAddresses();
+        LOGGER.info("blocking messages from {} to {}", senders, targets);
+        senders.forEach(sender -> targets.forEach(target -> network.block(sender, target)));
+        timer.runLater(this::healLinks);
+    }
+
+    private void healLinks() {
+        LOGGER.info("healing all links");
+        network.heal();
+    }
+
+    private List<String> drawAddresses() {
+        return cluster.listNodes(_ -> random.nextInt(5) < 2).stream()
+                .map(SimulatedNode::getAddress)
+                .toList();
+    }
+
+    void pauseNode() {
+        injectAtRunningNode("pausing", node -> {
+            SimulatedProcess process = node.getProcess();
+            process.pause();
+            timer.runLater(() -> {
+                LOGGER.info("resuming {}", node);
+                process.resume();
+            });
+        });
+    }
+
+    void killNode() {
+        injectAtRunningNode("killing", node -> node.getMachine().killProcess());
+    }
+
+    void cutNodePower() {
+        injectAtRunningNode("cutting the power of", node -> node.getMachine().losePower());
+    }
+
+    void cutPowerDuringDiskTask() {
+        injectAtRunningNode("arming a power loss at", node -> {
+            node.getMachine().losePowerAfter(random.nextInt(MAX_DISK_OPERATIONS_BEFORE_CRASH));
+            timer.runLater(node.getMachine().getDisk()::clearFaults);
+        });
+    }
+
+    void cutRackPower() {
+        injectAtRunningNode(
+                "cutting the power of the rack of",
+                node -> cluster.listNodes(peer -> peer.getRack().equals(node.getRack()))
+                        .forEach(peer -> peer.getMachine().losePower()));
+    }
+
+    void cutAllPower() {
+        LOGGER.info("cutting the power of all nodes");
+        cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    }
+
+    void slowDisk() {
+        injectAtRunningNode("slowing the disk of", node -> {
+            SimulatedProcess process = node.getProcess();
+            process.setMaxDiskLatencyNanos(
+                    Duration.ofMillis(random.nextInt(20, 1_000)).toNanos());
+            timer.runLater(() -> process.setMaxDiskLatencyNanos(
+                    cluster.getLayout().maxDiskLatency().toNanos()));
+        });
+    }
+
+    void fillDisk() {
+        injectAtRunningNode("filling the disk of", node -> {
+            SimulatedDisk disk = node.getMachine().getDisk();
+            supervisor.allowDiskErrors(node);
+            disk.setCapacityBytes(random.nextBoolean() ? 0 : disk.getUsedBytes() + random.nextInt(8_192));
+            timer.runLater(disk::clearFaults);
+        });
+    }
+
+    void failSync() {
+        injectAtRunningNode("failing the next sync of", node -> {
+            supervisor.allowDiskErrors(node);
+            node.getMachine().getDisk().failNextSync();
+            timer.runLater(node.getMachine().getDisk()::clearFaults);
+        });
+    }
+
+    /** Moves a correct clock to another offset that keeps it within maxClockOffset of every other correct clock. */
+    void skewClock() {
+        long maxOffsetMicros =
+                cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000 * 2 / 5;
+        cluster.drawNode(node -> Math.abs(node.getMachine().getClock().getOffsetMicros()) <= maxOffsetMicros)
+                .ifPresent(node -> setClockOffset(node, random.nextLong(-maxOffsetMicros, maxOffsetMicros)));
+    }
+
+    /** Makes one clock at a time wrong by a second to ten years, in either direction. */
+    void jumpClock() {
+        cluster.drawNode(_ -> !hasWrongClock).ifPresent(node -> {
+            double ratio = random.nextBoolean() ? 30 : MAX_CLOCK_JUMP_MICROS / MIN_CLOCK_JUMP_MICROS;
+            long jumpMicros = (long) (MIN_CLOCK_JUMP_MICROS * Math.pow(ratio, random.nextDouble()));
+            hasWrongClock = true;
+            setClockOffset(node, random.nextBoolean() ? jumpMicros : -jumpMicros);
+            timer.runLater(() -> {
+                hasWrongClock = false;
+                setClockOffset(node, 0);
+            });
+        });
+    }
+
+    private static void setClockOffset(SimulatedNode node, long offsetMicros) {
+        LOGGER.info("setting the clock offset of {} to {} µs", node, offsetMicros);
+        SimulatedClock clock = node.getMachine().getClock();
+        clock.setOffsetMicros(offsetMicros);
+    }
+
+    private void injectAtRunningNode(String description, Consumer<SimulatedNode> fault) {
+        cluster.drawNode(SimulatedNode::isRunning).ifPresent(node -> {
+            LOGGER.info("{} {}", description, node);
+            fault.accept(node);
+        });
+    }
+}

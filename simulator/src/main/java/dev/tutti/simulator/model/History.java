@@ -1,0 +1,118 @@
+package dev.tutti.simulator.model;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.model.Operation.Span;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/** What clients sent and received, and the operator actions and faults that limit what they may expect. */
+public final class History {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    public record Counts(long acknowledgedWrites, long refusedWrites, long unknownWrites, long checkedReads) {
+        public static final Counts ZERO = new Counts(0, 0, 0, 0);
+
+        public Counts add(Counts other) {
+            return new Counts(
+                    acknowledgedWrites + other.acknowledgedWrites,
+                    refusedWrites + other.refusedWrites,
+                    unknownWrites + other.unknownWrites,
+                    checkedReads + other.checkedReads);
+        }
+    }
+
+    private record ColumnKey(int tableId, int column) {}
+
+    private final Simulation simulation;
+    private final NavigableMap<PartitionKey, List<Operation>> operationsByKey = new TreeMap<>();
+    private final Map<ColumnKey, Long> dropStartIndexes = new HashMap<>();
+    private final Map<Integer, Long> truncationEndIndexes = new HashMap<>();
+
+    /** Maps the start of each period in which one copy was destroyed and not yet restored to its end. */
+    private final NavigableMap<Long, Long> copyLossPeriods = new TreeMap<>();
+
+    private long nextIndex;
+
+    public History(Simulation simulation) {
+        this.simulation = simulation;
+    }
+
+    /** Records an invocation. Call the result when the response arrives. */
+    public Supplier<Span> beginSpan(String coordinator, ConsistencyLevel consistency) {
+        long startIndex = nextIndex++;
+        long startNanos = simulation.getNowNanos();
+        return () -> new Span(startIndex, nextIndex++, startNanos, simulation.getNowNanos(), coordinator, consistency);
+    }
+
+    public void add(Operation operation) {
+        operationsByKey.computeIfAbsent(operation.key(), _ -> new ArrayList<>()).add(operation);
+    }
+
+    /** Records that the tables and columns that metadata has dropped or truncated may lose their data from now on. */
+    public void recordDrops(ClusterMetadata metadata) {
+        for (int tableId = 1; tableId < metadata.getSnapshot().schema().nextTableId(); tableId++) {
+            TableMetadata table = metadata.getTable(tableId);
+            for (int column : table == null ? List.of(Atom.ALL_COLUMNS) : table.droppedColumnIds()) {
+                dropStartIndexes.putIfAbsent(new ColumnKey(tableId, column), nextIndex++);
+            }
+        }
+    }
+
+    /** Records that the truncation that retired tableId has returned. */
+    public void recordTruncationEnd(int tableId) {
+        truncationEndIndexes.putIfAbsent(tableId, nextIndex++);
+    }
+
+    /** Records that one node's data was destroyed, and with it any write that only that node had. */
+    public void recordCopyLoss() {
+        if (!copyLossPeriods.containsValue(NEVER)) {
+            copyLossPeriods.put(nextIndex++, NEVER);
+        }
+    }
+
+    public void recordCopyRecovery() {
+        copyLossPeriods.replaceAll((_, endIndex) -> Math.min(endIndex, nextIndex));
+    }
+
+    public Counts countOperations() {
+        return operationsByKey.values().stream()
+                .flatMap(List::stream)
+                .map(operation -> switch (operation) {
+                    case Operation.Read _ -> new Counts(0, 0, 0, 1);
+                    case Operation.Write write ->
+                        switch (write.outcome()) {
+                            case ACKNOWLEDGED -> new Counts(1, 0, 0, 0);
+                            case REFUSED -> new Counts(0, 1, 0, 0);
+                            case UNKNOWN -> new Counts(0, 0, 1, 0);
+                        };
+                })
+                .reduce(Counts.ZERO, Counts::add);
+    }
+
+    /** Throws {@link AssertionError} for the first read that breaks a promise. All writes must have ended. */
+    public void check() {
+        operationsByKey.values().forEach(operations -> new PartitionChecker(this, operations).check());
+    }
+
+    boolean isDroppedBefore(int tableId, int column, long index) {
+        return dropStartIndexes.getOrDefault(new ColumnKey(tableId, column), NEVER) < index;
+    }
+
+    boolean isTruncatedBefore(int tableId, long index) {
+        return truncationEndIndexes.getOrDefault(tableId, NEVER) < index;
+    }
+
+    boolean hasCopyLossBetween(long startIndex, long endIndex) {
+        Map.Entry<Long, Long> period = copyLossPeriods.floorEntry(endIndex);
+        return period != null && period.getValue() > startIndex;
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tutti.simulator.model;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.request.ConsistencyLevel;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A client request on one partition, as the client saw it. */
+public sealed interface Operation {
+    PartitionKey key();
+
+    Span span();
+
+    /**
+     * When and where a request ran.
+     *
+     * @param startIndex the position of the invocation among all events of the history
+     * @param endIndex the position of the response
+     */
+    record Span(
+            long startIndex,
+            long endIndex,
+            long startNanos,
+            long endNanos,
+            String coordinator,
+            ConsistencyLevel consistency) {
+        /** Returns whether the consistency level includes a majority at every replication factor. */
+        boolean isMajority() {
+            return consistency == ConsistencyLevel.QUORUM || consistency == ConsistencyLevel.ALL;
+        }
+
+        @Override
+        public String toString() {
+            return "[%.6f, %.6f] %s %s".formatted(startNanos / 1e9, endNanos / 1e9, coordinator, consistency);
+        }
+    }
+
+    enum Outcome {
+        ACKNOWLEDGED,
+        /** The coordinator promised that the write will never appear. */
+        REFUSED,
+        UNKNOWN
+    }
+
+    record Write(PartitionKey key, Span span, List<Atom> atoms, Outcome outcome) implements Operation {
+        @Override
+        public String toString() {
+            return span + " write " + outcome + " " + atoms;
+        }
+    }
+
+    /**
+     * One successful page of a read.
+     *
+     * @param coverage accepts the cells about which the page makes a statement
+     * @param nowSeconds the coordinator's time, which decided expiry
+     * @param isListing whether this stands for a listing that omitted the partition, which repairs nothing
+     */
+    record Read(
+            PartitionKey key,
+            Span span,
+            Predicate<Cell> coverage,
+            long nowSeconds,
+            List<Atom> liveAtoms,
+            boolean isListing)
+            implements Operation {
+        @Override
+        public String toString() {
+            List<Integer> rows =
+                    Cell.ALL.stream().filter(coverage).map(Cell::row).distinct().toList();
+            return span + (isListing ? " not listed" : " read rows " + rows + " -> " + liveAtoms);
+        }
+    }
+}

@@ -1,0 +1,247 @@
+package dev.tutti.simulator.workload;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
+import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.model.Operation;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.model.Operation.Span;
+import dev.tutti.simulator.model.RowCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A connection to one shard of one process, in the role that the CQL layer has in production. It records every request
+ * in the history. The end of the process fails its requests with an unknown outcome. Futures complete outside the
+ * process.
+ */
+public final class Client {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Client.class);
+    private static final RequestFailure DISCONNECTED = new RequestFailure.TimedOut(0, 0, "the coordinator stopped");
+
+    /** A coordinator's clock may be this many times maxClockOffset ahead before it must refuse requests. */
+    private static final int MAX_CLOCK_ERROR_FACTOR = 2;
+
+    /** Exactly one of the two is not null. */
+    private record Response<T>(@Nullable T result, @Nullable RequestFailure failure) {}
+
+    private final SimulatedCluster cluster;
+    private final History history;
+    private final String address;
+    private final EventLoop loop;
+    private final DataService service;
+    private final Set<RequestCallback<?>> pendingCallbacks = new LinkedHashSet<>();
+    private boolean isConnected = true;
+
+    public Client(SimulatedCluster cluster, SimulatedNode node, int shard) {
+        this.cluster = cluster;
+        history = cluster.getHistory();
+        address = node.getAddress();
+        loop = node.getProcess().getLoop(shard);
+        service = node.getDataNode().getDataServices().get(shard);
+        node.getProcess().addExitListener(() -> {
+            isConnected = false;
+            List.copyOf(pendingCallbacks).forEach(callback -> callback.onFailure(DISCONNECTED));
+        });
+    }
+
+    public boolean isConnected() {
+        return isConnected;
+    }
+
+    /** Writes the atoms that createAtoms returns for the coordinator's default timestamp. */
+    public CompletableFuture<Outcome> write(
+            PartitionKey key, ConsistencyLevel consistency, LongFunction<List<Atom>> createAtoms) {
+        Supplier<Span> span = history.beginSpan(address, consistency);
+        var atoms = new ArrayList<Atom>();
+        var clockErrorMicros = new long[1];
+        return this.<WriteAcknowledgement>send(callback -> {
+                    long timestamp = service.generateTimestamp();
+                    clockErrorMicros[0] = timestamp - cluster.getTrueWallMicros();
+                    atoms.addAll(createAtoms.apply(timestamp));
+                    service.write(new Mutation(key, RowCodec.encodeAtoms(atoms)), consistency, callback);
+                })
+                .thenApply(response -> {
+                    RequestFailure failure = response.failure();
+                    Outcome outcome = failure == null
+                            ? Outcome.ACKNOWLEDGED
+                            : failure.isOutcomeUnknown() ? Outcome.UNKNOWN : Outcome.REFUSED;
+                    record(new Operation.Write(key, span.get(), atoms, outcome));
+                    if (outcome == Outcome.ACKNOWLEDGED) {
+                        requireBoundedClockError(clockErrorMicros[0]);
+                    }
+                    return outcome;
+                });
+    }
+
+    /**
+     * Reads all pages of the slices, with at most pageSize live rows each.
+     *
+     * @return the live atoms of all pages in the order of their arrival, or null if a page failed
+     */
+    public CompletableFuture<@Nullable List<Atom>> read(
+            PartitionKey key, ConsistencyLevel consistency, List<RowSlice> slices, boolean isReversed, int pageSize) {
+        long nowSeconds = loop.getClock().getWallMicros() / 1_000_000;
+        return readPages(
+                new ReadCommand(key, slices, isReversed, pageSize, nowSeconds), consistency, new ArrayList<>());
+    }
+
+    public CompletableFuture<@Nullable List<Atom>> read(PartitionKey key, ConsistencyLevel consistency) {
+        return read(key, consistency, List.of(RowSlice.ALL), false, Integer.MAX_VALUE);
+    }
+
+    private CompletableFuture<@Nullable List<Atom>> readPages(
+            ReadCommand command, ConsistencyLevel consistency, List<Atom> liveAtoms) {
+        Supplier<Span> span = history.beginSpan(address, consistency);
+        return this.<ReadResult>send(callback -> service.read(command, consistency, callback))
+                .thenCompose(response -> {
+                    ReadResult result = response.result();
+                    if (result == null) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    liveAtoms.addAll(recordPage(command, span.get(), result));
+                    byte[] boundary = result.boundary();
+                    return boundary == null
+                            ? CompletableFuture.completedFuture(liveAtoms)
+                            : readPages(command.resumeAt(boundary, command.liveRowLimit()), consistency, liveAtoms);
+                });
+    }
+
+    private List<Atom> recordPage(ReadCommand command, Span span, ReadResult result) {
+        List<Atom> atoms = RowCodec.decodeLiveAtoms(result.rows(), command.nowSeconds());
+        var coveredRows = new boolean[Cell.ROW_COUNT];
+        for (int row = 0; row < Cell.ROW_COUNT; row++) {
+            coveredRows[row] = isCovered(RowCodec.encodeRowKey(row), command, result.boundary());
+        }
+        record(new Operation.Read(
+                command.key(),
+                span,
+                cell -> cell.row() == Cell.STATIC_ROW || coveredRows[cell.row()],
+                command.nowSeconds(),
+                atoms,
+                false));
+        long liveRowCount = atoms.stream()
+                .mapToInt(Atom::firstRow)
+                .filter(row -> row != Cell.STATIC_ROW)
+                .distinct()
+                .count();
+        if (liveRowCount > command.liveRowLimit()) {
+            throw new AssertionError("page exceeds its limit: " + liveRowCount + " rows for " + command);
+        }
+        requireBoundedClockError(command.nowSeconds() * 1_000_000 - cluster.getTrueWallMicros());
+        return atoms;
+    }
+
+    private static boolean isCovered(byte[] rowKey, ReadCommand command, byte @Nullable [] boundary) {
+        return (boundary == null || (Arrays.compareUnsigned(rowKey, boundary) >= 0) == command.isReversed())
+                && command.slices().stream()
+                        .anyMatch(slice -> Arrays.compareUnsigned(slice.start(), rowKey) <= 0
+                                && Arrays.compareUnsigned(rowKey, slice.end()) < 0);
+    }
+
+    /**
+     * Lists all partitions of a table, and records each of knownKeys that is missing as a read that found nothing.
+     *
+     * @return the listed keys, or null if a page failed
+     */
+    public CompletableFuture<@Nullable List<PartitionKey>> listPartitions(
+            int tableId, ConsistencyLevel consistency, int pageSize, List<PartitionKey> knownKeys) {
+        Supplier<Span> span = history.beginSpan(address, consistency);
+        var command = new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, pageSize);
+        return listPages(command, consistency, new ArrayList<>()).thenApply(keys -> {
+            if (keys != null) {
+                if (!keys.equals(keys.stream().distinct().sorted().toList())) {
+                    throw new AssertionError("listing is not strictly ascending: " + keys);
+                }
+                Span wholeSpan = span.get();
+                knownKeys.stream()
+                        .filter(key -> !keys.contains(key))
+                        .forEach(key -> record(new Operation.Read(key, wholeSpan, _ -> true, 0, List.of(), true)));
+            }
+            return keys;
+        });
+    }
+
+    private CompletableFuture<@Nullable List<PartitionKey>> listPages(
+            ListCommand command, ConsistencyLevel consistency, List<PartitionKey> keys) {
+        return this.<PartitionPage>send(callback -> service.listPartitions(command, consistency, callback))
+                .thenCompose(response -> {
+                    PartitionPage page = response.result();
+                    if (page == null) {
+                        return CompletableFuture.completedFuture(null);
+                    }
+                    keys.addAll(page.keys());
+                    ListCommand next = page.next();
+                    return next == null ? CompletableFuture.completedFuture(keys) : listPages(next, consistency, keys);
+                });
+    }
+
+    private void requireBoundedClockError(long errorMicros) {
+        long maxOffsetMicros =
+                cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000;
+        if (errorMicros > MAX_CLOCK_ERROR_FACTOR * maxOffsetMicros) {
+            throw new AssertionError(
+                    "a wrong clock served a request: " + address + " was " + errorMicros + " µs ahead");
+        }
+    }
+
+    private void record(Operation operation) {
+        LOGGER.debug("{}: {}", operation.key(), operation);
+        history.add(operation);
+    }
+
+    private <T> CompletableFuture<Response<T>> send(Consumer<RequestCallback<T>> request) {
+        var response = new CompletableFuture<Response<T>>();
+        var callback = new RequestCallback<T>() {
+            @Override
+            public void onSuccess(T result) {
+                complete(new Response<>(result, null));
+            }
+
+            @Override
+            public void onFailure(RequestFailure failure) {
+                LOGGER.debug("request at {} failed: {}", address, failure);
+                complete(new Response<>(null, failure));
+            }
+
+            private void complete(Response<T> value) {
+                if (!pendingCallbacks.remove(this)) {
+                    throw new AssertionError("a request was answered twice at " + address);
+                }
+                cluster.getSimulation().schedule(0, () -> response.complete(value));
+            }
+        };
+        pendingCallbacks.add(callback);
+        if (isConnected) {
+            loop.execute(() -> request.accept(callback));
+        } else {
+            callback.onFailure(DISCONNECTED);
+        }
+        return response;
+    }
+}
