@@ -20,6 +20,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>cli</module>
+    <module>examples</module>
     <module>integration-tests</module>
   </modules>
   <properties>

@@ -13,5 +13,33 @@
       <artifactId>tutti-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.tutti</groupId>
+      <artifactId>tutti-examples</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.awaitility</groupId>
+      <artifactId>awaitility</artifactId>
+      <version>4.4.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.apache.maven.plugins</groupId>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <tutti.launcher>${project.basedir}/../bin/tutti</tutti.launcher>
+          </systemPropertyVariables>
+          <environmentVariables>
+            <!-- Up to twelve short-lived nodes share two cores, so the optimizing compiler costs more than it gains. -->
+            <TUTTI_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Xmx768m</TUTTI_JAVA_OPTIONS>
+          </environmentVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

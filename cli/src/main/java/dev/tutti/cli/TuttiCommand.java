@@ -7,6 +7,7 @@ import dev.tutti.cli.admin.MaintenanceCommand;
 import dev.tutti.cli.admin.NodeActionCommand;
 import dev.tutti.cli.admin.RemoveNodeCommand;
 import dev.tutti.cli.admin.RequestsCommand;
+import dev.tutti.cli.admin.RingCommand;
 import dev.tutti.cli.admin.StatusCommand;
 import dev.tutti.cli.admin.VerifyCommand;
 import dev.tutti.cli.local.ClusterCommand;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Option;
             ShellCommand.class,
             BenchCommand.class,
             StatusCommand.class,
+            RingCommand.class,
             RequestsCommand.class,
             VerifyCommand.class,
             MaintenanceCommand.Repair.class,
@@ -48,7 +50,8 @@ import picocli.CommandLine.Option;
             CancelMoveCommand.class,
             SnapshotCommand.class,
             RestoreCommand.class,
-            NodeActionCommand.TrustDisk.class
+            NodeActionCommand.TrustDisk.class,
+            NodeActionCommand.RecoverMetadata.class
         })
 public final class TuttiCommand {
     @Option(

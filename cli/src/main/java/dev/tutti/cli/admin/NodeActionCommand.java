@@ -39,4 +39,16 @@ public abstract class NodeActionCommand extends AdminCommand {
             super(AdminEndpoint.TRUST_DISK, "now treats its disk as current.");
         }
     }
+
+    @Command(
+            name = "recover-metadata",
+            description = {
+                "Override: continue after the permanent loss of a majority of metadata acceptors.",
+                "The lost acceptors must never start again with their disks. See docs/runbook.md."
+            })
+    public static final class RecoverMetadata extends NodeActionCommand {
+        public RecoverMetadata() {
+            super(AdminEndpoint.RECOVER_METADATA, "appointed live acceptors. Now remove or replace the lost nodes.");
+        }
+    }
 }

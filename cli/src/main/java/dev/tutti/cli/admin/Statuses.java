@@ -37,7 +37,7 @@ public final class Statuses {
         return node.membership().equals(SETTLED_MEMBERSHIP);
     }
 
-    static Optional<MemberStatus> findNode(ClusterStatus status, String address) {
+    public static Optional<MemberStatus> findNode(ClusterStatus status, String address) {
         return status.nodes().stream()
                 .filter(node -> node.address().equals(address))
                 .findFirst();

@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.ProgressBars;
+import dev.tutti.cli.support.Quantities;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -111,6 +112,7 @@ final class CsvImporter {
 
     private CommandException createError(String message, Exception cause) {
         awaitWrites(0);
-        return new CommandException(message + ". The " + acknowledgedRowCount + " earlier rows were imported", cause);
+        return new CommandException(
+                message + ". Imported " + Quantities.formatCount(acknowledgedRowCount, "earlier row"), cause);
     }
 }

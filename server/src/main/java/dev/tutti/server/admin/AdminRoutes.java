@@ -15,6 +15,7 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminEndpoint.Empty;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.Placement;
 import dev.tutti.server.config.NodeOptions;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
@@ -65,6 +66,10 @@ final class AdminRoutes {
         return List.of(
                 Route.ofEndpoint(
                         AdminEndpoint.VERIFY, _ -> target.getDataNode().verify().thenApply(AdminRoutes::convertReport)),
+                Route.ofEndpoint(
+                        AdminEndpoint.PLACEMENT,
+                        request -> CompletableFuture.completedFuture(
+                                Placement.compute(getCluster().getMetadata(), request.keyspace()))),
                 createCommand(AdminEndpoint.REPAIR, this::startRepair),
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
                 createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),

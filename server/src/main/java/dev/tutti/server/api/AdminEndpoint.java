@@ -42,6 +42,9 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     public static final AdminEndpoint<Empty, ClusterStatus> STATUS = createQuery("status", ClusterStatus.class);
     public static final AdminEndpoint<Empty, NodeReport> NODE = createQuery("node", NodeReport.class);
     public static final AdminEndpoint<Empty, RequestReport> REQUESTS = createQuery("requests", RequestReport.class);
+    public static final AdminEndpoint<Placement.Request, Placement> PLACEMENT =
+            new AdminEndpoint<>("/api/placement", true, Placement.Request.class, Placement.class);
+
     public static final AdminEndpoint<RepairRequest, Empty> REPAIR = createCommand("repair", RepairRequest.class);
     public static final AdminEndpoint<Empty, Empty> FLUSH = createCommand("flush", Empty.class);
     public static final AdminEndpoint<Empty, Empty> COMPACT = createCommand("compact", Empty.class);

@@ -1,0 +1,94 @@
+// Usage: scenario HOST LAUNCHER CLUSTER_DIRECTORY, where HOST is node 1 of a local cluster.
+package main
+
+import (
+	"fmt"
+	"log"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/gocql/gocql"
+)
+
+const (
+	rowCount = 25
+	timeout  = 3 * time.Minute
+)
+
+func requireSuccess(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func controlNodes(action string, numbers string) {
+	command := exec.Command(os.Args[2], "cluster", action, "--directory", os.Args[3], "--node", numbers)
+	command.Stderr = os.Stderr
+	requireSuccess(command.Run())
+}
+
+// gocql has no default retry policy, so a request that meets a closing connection fails.
+func retryUntilSuccess(request func() error) {
+	deadline := time.Now().Add(timeout)
+	for err := request(); err != nil; err = request() {
+		if time.Now().After(deadline) {
+			log.Panic(err)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// Returns a request's error, and panics on a wrong answer.
+func checkPagedTitles(session *gocql.Session) error {
+	rows := session.Query("SELECT track_id, title FROM golang.likes WHERE user_id = ?", 1).PageSize(10).Iter()
+	var track, count int
+	var title string
+	for ; rows.Scan(&track, &title); count++ {
+		if track != count || title != fmt.Sprint("title", count) {
+			log.Panicf("row %d has track_id=%d and title=%s", count, track, title)
+		}
+	}
+	err := rows.Close()
+	if err == nil && count != rowCount {
+		log.Panicf("expected %d rows, found %d", rowCount, count)
+	}
+	return err
+}
+
+func main() {
+	session, err := gocql.NewCluster(os.Args[1]).CreateSession()
+	requireSuccess(err)
+	defer session.Close()
+
+	requireSuccess(session.Query(
+		"CREATE KEYSPACE golang WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}").Exec())
+	requireSuccess(session.Query(
+		"CREATE TABLE golang.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))").Exec())
+	keyspace, err := session.KeyspaceMetadata("golang")
+	requireSuccess(err)
+	if name := keyspace.Tables["likes"].ClusteringColumns[0].Name; name != "track_id" {
+		log.Panicf("expected the clustering column track_id, found %s", name)
+	}
+
+	batch := session.NewBatch(gocql.LoggedBatch)
+	for track := 0; track < rowCount; track++ {
+		batch.Query("INSERT INTO golang.likes (user_id, track_id, title) VALUES (1, ?, ?)", track, fmt.Sprint("title", track))
+	}
+	requireSuccess(session.ExecuteBatch(batch))
+	requireSuccess(checkPagedTitles(session))
+
+	controlNodes("kill", "1")
+	retryUntilSuccess(session.Query("ALTER TABLE golang.likes ADD IF NOT EXISTS album text").Exec)
+
+	controlNodes("restart", "1")
+	retryUntilSuccess(func() error {
+		var rack string
+		if err := session.Query("SELECT rack FROM system.local").Scan(&rack); err != nil || rack != "rack1" {
+			return fmt.Errorf("node 1 has not answered yet: rack=%s, error=%v", rack, err)
+		}
+		return nil
+	})
+	requireSuccess(checkPagedTitles(session))
+	fmt.Println("scenario passed")
+}

@@ -1,0 +1,70 @@
+// Usage: scenario.mjs HOST LAUNCHER CLUSTER_DIRECTORY, where HOST is node 1 of a local cluster.
+import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+import cassandra from 'cassandra-driver';
+
+const ROW_COUNT = 25;
+const TIMEOUT_MILLIS = 180_000;
+const SELECT = 'SELECT * FROM node.likes WHERE user_id = ?';
+
+const [address, launcher, directory] = process.argv.slice(2);
+const client = new cassandra.Client({ contactPoints: [address], localDataCenter: 'dc1' });
+const tracks = [...Array(ROW_COUNT).keys()];
+
+/** @param {string} action */
+async function controlFirstNode(action) {
+  await promisify(execFile)(launcher, ['cluster', action, '--directory', directory, '--node', '1']);
+}
+
+/** @param {string} description @param {() => boolean} condition */
+async function waitUntil(description, condition) {
+  const deadline = Date.now() + TIMEOUT_MILLIS;
+  while (!condition()) {
+    assert.ok(Date.now() < deadline, `timed out until ${description}`);
+    await sleep(100);
+  }
+}
+
+/** @param {cassandra.Host} [host] */
+async function assertPagedTitles(host) {
+  const rows = await client.execute(SELECT, [1], { prepare: true, fetchSize: 10, host });
+  assert.ok(rows.pageState);
+  const titles = [];
+  for await (const row of rows) {
+    titles.push(row.title);
+  }
+  assert.deepEqual(titles, tracks.map((track) => `title${track}`));
+}
+
+try {
+  await client.connect();
+  assert.deepEqual(client.hosts.values().map((host) => host.rack).sort(), ['rack1', 'rack2', 'rack3']);
+  const contactPoint = client.hosts.get(`${address}:9042`);
+
+  await client.execute("CREATE KEYSPACE node WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+  await client.execute('CREATE TABLE node.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))');
+  const table = await client.metadata.getTable('node', 'likes');
+  assert.deepEqual(table.clusteringKeys.map((column) => column.name), ['track_id']);
+  assert.equal(client.getReplicas('node', Buffer.from('key')).length, 3);
+
+  const query = 'INSERT INTO node.likes (user_id, track_id, title) VALUES (1, ?, ?)';
+  await client.batch(
+    tracks.map((track) => ({ query, params: [track, `title${track}`] })),
+    { prepare: true, consistency: cassandra.types.consistencies.all },
+  );
+  await assertPagedTitles();
+
+  await controlFirstNode('kill');
+  await waitUntil('the driver sees the node down', () => !contactPoint.isUp());
+  const { info } = await client.execute('ALTER TABLE node.likes ADD album text');
+  assert.ok('isSchemaInAgreement' in info && info.isSchemaInAgreement);
+
+  await controlFirstNode('restart');
+  await waitUntil('the driver reconnects', () => contactPoint.isUp());
+  await assertPagedTitles(contactPoint);
+  console.log('scenario passed');
+} finally {
+  await client.shutdown();
+}

@@ -1,0 +1,70 @@
+"""Usage: scenario.py HOST LAUNCHER CLUSTER_DIRECTORY, where HOST is node 1 of a local cluster."""
+
+import subprocess
+import sys
+import time
+from typing import Any, Callable
+
+from cassandra import ConsistencyLevel
+from cassandra.cluster import Cluster
+from cassandra.query import BatchStatement
+
+ROW_COUNT = 25
+TIMEOUT_SECONDS = 180
+
+
+def control_first_node(action: str) -> None:
+    subprocess.run([sys.argv[2], "cluster", action, "--directory", sys.argv[3], "--node", "1"], check=True)
+
+
+def wait_until(description: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(description)
+        time.sleep(0.1)
+
+
+def assert_paged_titles(session: Any, select: Any, host: Any = None) -> None:
+    rows = session.execute(select, [1], host=host)
+    assert rows.has_more_pages
+    assert [row.title for row in rows] == [f"title{track}" for track in range(ROW_COUNT)]
+
+
+def run_scenario(cluster: Any) -> None:
+    session = cluster.connect()
+    hosts = {host.rack: host for host in cluster.metadata.all_hosts()}
+    assert sorted(hosts) == ["rack1", "rack2", "rack3"]
+
+    session.execute("CREATE KEYSPACE python WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}")
+    session.execute("CREATE TABLE python.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))")
+    table = cluster.metadata.keyspaces["python"].tables["likes"]
+    assert [column.name for column in table.primary_key] == ["user_id", "track_id"]
+    assert len(cluster.metadata.get_replicas("python", b"key")) == 3
+
+    insert = session.prepare("INSERT INTO python.likes (user_id, track_id, title) VALUES (1, ?, ?)")
+    batch = BatchStatement(consistency_level=ConsistencyLevel.ALL)
+    for track in range(ROW_COUNT):
+        batch.add(insert, [track, f"title{track}"])
+    session.execute(batch)
+    select = session.prepare("SELECT * FROM python.likes WHERE user_id = ?")
+    select.fetch_size = 10
+    assert_paged_titles(session, select)
+
+    control_first_node("kill")
+    wait_until("the driver sees the node down", lambda: not hosts["rack1"].is_up)
+    assert session.execute("ALTER TABLE python.likes ADD album text").response_future.is_schema_agreed
+    wait_until(
+        "the driver sees the new column",
+        lambda: "album" in cluster.metadata.keyspaces["python"].tables["likes"].columns,
+    )
+
+    control_first_node("restart")
+    wait_until("the driver reconnects", lambda: bool(hosts["rack1"].is_up))
+    assert_paged_titles(session, select, hosts["rack1"])
+
+
+if __name__ == "__main__":
+    with Cluster([sys.argv[1]]) as default_cluster:
+        run_scenario(default_cluster)
+    print("scenario passed")

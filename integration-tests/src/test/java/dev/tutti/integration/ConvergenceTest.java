@@ -1,0 +1,48 @@
+package dev.tutti.integration;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ConvergenceTest {
+    @Test
+    void replicaThatMissedWritesConvergesWithoutHintsOrCommands() throws Exception {
+        try (var cluster = TestCluster.start("no-hints", 3, Map.of("hints.enabled", "false"), false)) {
+            KeyValueTable table = writeWhileNode3IsDown(cluster);
+            cluster.startNodes(3);
+
+            cluster.assertConvergence();
+
+            cluster.killNodes(1, 2);
+            table.assertRows(3, ConsistencyLevel.ONE);
+        }
+    }
+
+    @Test
+    void verifyReportsDifferencesUntilRepairIsRequested() throws Exception {
+        var settings = Map.of("hints.enabled", "false", "anti_entropy.enabled", "false");
+        try (var cluster = TestCluster.start("manual-repair", 3, settings, false)) {
+            KeyValueTable table = writeWhileNode3IsDown(cluster);
+            cluster.runCommand(1, "verify").assertFailure("Not compared");
+            cluster.startNodes(3);
+            cluster.runCommand(1, "verify").assertFailure("Differs");
+
+            cluster.runCommand(1, "repair", "--all", "--wait").assertSuccess("Repaired 3 nodes");
+
+            cluster.runCommand(1, "verify").assertSuccess("identical");
+            cluster.runCommand(1, "flush", "--all").assertSuccess();
+            cluster.runCommand(1, "compact", "--all").assertSuccess();
+            cluster.runCommand(2, "repair", "--full", "--wait").assertSuccess();
+            table.assertRows(3, ConsistencyLevel.ALL);
+        }
+    }
+
+    private static KeyValueTable writeWhileNode3IsDown(TestCluster cluster) throws InterruptedException {
+        var table = new KeyValueTable(cluster);
+        table.writeRows(0, 1000, "first");
+        cluster.killNodes(3);
+        table.writeRows(500, 1500, "second");
+        table.deleteRows(0, 100);
+        return table;
+    }
+}

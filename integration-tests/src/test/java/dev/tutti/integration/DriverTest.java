@@ -1,0 +1,169 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.NodeState;
+import dev.tutti.examples.ListenerDevices;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Stock drivers with default settings connect, read metadata, prepare, batch, page, change the schema while their
+ * contact point is down, and reconnect to it. The other languages' programs are in {@code src/test/drivers}.
+ */
+class DriverTest {
+    private static final Path DRIVERS = Path.of("src", "test", "drivers").toAbsolutePath();
+    private static final int ROW_COUNT = 25;
+
+    private static TestCluster cluster;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start("drivers", 3);
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void restartKilledNodes() throws Exception {
+        cluster.getLocal().start();
+    }
+
+    @Test
+    void javaDriverLogsNoWarningAndRoutesToReplicas() throws Exception {
+        PrintStream originalError = System.err;
+        var log = new ByteArrayOutputStream();
+        System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            session.execute(
+                    "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
+            session.execute("CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+            DriverPlacement.assertMatchesPlacement(cluster, session, "routing");
+            PreparedStatement select = session.prepare("SELECT value FROM routing.pairs WHERE key = ?");
+            for (int index = 0; index < ROW_COUNT; index++) {
+                var statement = select.bind("clé" + index);
+                Node coordinator = session.execute(statement).getExecutionInfo().getCoordinator();
+                assertThat(session.getMetadata()
+                                .getTokenMap()
+                                .orElseThrow()
+                                .getReplicas("routing", statement.getRoutingKey()))
+                        .containsExactly(coordinator);
+            }
+        } finally {
+            System.setErr(originalError);
+        }
+        assertThat(log.toString(StandardCharsets.UTF_8)).doesNotContain("WARN", "ERROR");
+    }
+
+    @Test
+    void javaDriverPassesScenario() throws Exception {
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            assertThat(session.getMetadata().getNodes().values())
+                    .extracting(Node::getRack)
+                    .containsExactlyInAnyOrder("rack1", "rack2", "rack3");
+            session.execute("CREATE KEYSPACE java WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            session.execute(
+                    "CREATE TABLE java.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))");
+            PreparedStatement insert =
+                    session.prepare("INSERT INTO java.likes (user_id, track_id, title) VALUES (1, ?, ?)");
+            var batch = BatchStatement.builder(BatchType.LOGGED).setConsistencyLevel(ConsistencyLevel.ALL);
+            IntStream.range(0, ROW_COUNT).forEach(track -> batch.addStatement(insert.bind(track, "title" + track)));
+            session.execute(batch.build());
+            PreparedStatement select = session.prepare("SELECT * FROM java.likes WHERE user_id = ?");
+            assertPagedTitles(session.execute(select.bind(1).setPageSize(10)));
+
+            Node contactPoint = session.getMetadata().getNodes().values().stream()
+                    .filter(node -> "rack1".equals(node.getRack()))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.killNodes(1);
+            TestCluster.awaitCondition("the driver sees the node down")
+                    .until(() -> contactPoint.getState() == NodeState.DOWN);
+            ResultSet alteration = session.execute("ALTER TABLE java.likes ADD album text");
+            assertThat(alteration.getExecutionInfo().isSchemaInAgreement()).isTrue();
+
+            cluster.startNodes(1);
+            TestCluster.awaitCondition("the driver reconnects").until(() -> contactPoint.getState() == NodeState.UP);
+            cluster.waitUntilHealthy(3);
+            assertPagedTitles(session.execute(select.bind(1).setPageSize(10).setNode(contactPoint)));
+        }
+    }
+
+    @Test
+    void pythonDriverPassesScenario() throws Exception {
+        requireInstalled(Path.of("/usr/lib/python3/dist-packages/cassandra"));
+        runScenario("python", "/usr/bin/python3", "scenario.py");
+    }
+
+    @Test
+    void nodeDriverPassesScenario() throws Exception {
+        requireInstalled(DRIVERS.resolve("node/node_modules/cassandra-driver"));
+        runScenario("node", "node", "scenario.mjs");
+    }
+
+    @Test
+    void goDriverPassesScenario() throws Exception {
+        requireInstalled(Path.of("/usr/share/gocode/src/github.com/gocql/gocql"));
+        runScenario("go", "env", "GO111MODULE=off", "GOPATH=/usr/share/gocode", "go", "run", "scenario.go");
+    }
+
+    @Test
+    void exampleLosesNoEdit() {
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            ListenerDevices.State state = ListenerDevices.runDevices(session);
+
+            assertThat(state.likedTracks()).containsExactly("Blue in Green", "So What");
+            assertThat(state.resumePosition()).isEqualTo("1260 s from the car");
+            assertThat(state.playlist())
+                    .startsWith("So What (live)")
+                    .endsWith("All Blues")
+                    .contains("Naima", "Footprints")
+                    .hasSize(4);
+        }
+    }
+
+    private static void assertPagedTitles(ResultSet rows) {
+        assertThat(rows.map(row -> row.getString("title")).all())
+                .isEqualTo(IntStream.range(0, ROW_COUNT)
+                        .mapToObj(track -> "title" + track)
+                        .toList());
+        assertThat(rows.getExecutionInfos()).hasSize(3);
+    }
+
+    /** In CI a missing driver fails the test instead of skipping it. */
+    private static void requireInstalled(Path driver) {
+        assumeTrue(Files.exists(driver) || System.getenv("TUTTI_REQUIRE_DRIVERS") != null, driver + " is missing");
+    }
+
+    private static void runScenario(String language, String... program) throws Exception {
+        var command = new ArrayList<>(List.of(program));
+        command.addAll(List.of(
+                cluster.getNode(1).getAddress(),
+                CommandResult.LAUNCHER,
+                cluster.getDirectory().toString()));
+        CommandResult.runProcess(new ProcessBuilder(command)
+                        .directory(DRIVERS.resolve(language).toFile()))
+                .assertSuccess("scenario passed");
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class RollingRestartTest {
+    @Test
+    void causesNoClientErrorWithOrWithoutDrain() throws Exception {
+        try (var cluster = TestCluster.start("rolling-restart", 3)) {
+            new CheckedLoad(cluster)
+                    .addStep("drain", () -> cluster.runCommand(3, "drain").assertSuccess())
+                    .addStep("restart-3", () -> restartNode(cluster, 3))
+                    .addStep("restart-2", () -> restartNode(cluster, 2))
+                    .addStep("restart-1", () -> restartNode(cluster, 1))
+                    .runAndAssert();
+
+            for (int number = 1; number <= 3; number++) {
+                assertThat(cluster.readLog(number)).doesNotContain(" ERROR ", "Exception");
+            }
+        }
+    }
+
+    private static void restartNode(TestCluster cluster, int number) throws Exception {
+        cluster.stopNodes(number);
+        cluster.getLocal().start();
+    }
+}

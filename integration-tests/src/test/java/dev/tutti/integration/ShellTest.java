@@ -1,0 +1,95 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShellTest {
+    private static TestCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster() throws Exception {
+        cluster = TestCluster.start("shell", 1);
+        cluster.runCql("CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}")
+                .assertSuccess();
+    }
+
+    @AfterAll
+    static void stopCluster() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void printsTablesAndDefinitions() {
+        cluster.runCql("""
+                USE test;
+                CREATE TABLE tracks (id int PRIMARY KEY, title text, tags set<text>);
+                INSERT INTO tracks (id, title, tags) VALUES (7, 'a;b', {'jazz'}); -- a comment
+                SELECT id, title, tags FROM tracks;
+                DESCRIBE TABLE tracks""").assertSuccess("""
+                id  title  tags
+                --  -----  --------
+                 7  a;b    {'jazz'}
+
+                (1 row)
+                """, "CREATE TABLE test.tracks");
+    }
+
+    @Test
+    void stopsFileAtFirstErrorAndNamesItsLine() throws Exception {
+        Path script = Files.writeString(
+                directory.resolve("script.cql"),
+                "USE test;\n\nSELECT * FROM missing;\nCREATE TABLE skipped (id int PRIMARY KEY);");
+
+        cluster.runCommand(1, "shell", "-f", script.toString()).assertFailure("line 3", "missing");
+
+        cluster.runCql("SELECT * FROM test.skipped").assertFailure("skipped");
+    }
+
+    @Test
+    void exportAndImportPreserveAllValues() throws Exception {
+        String columns = "(id int PRIMARY KEY, a text, b text, c text, d timestamp, e date, f time, g blob, h inet,"
+                + " i decimal, j double, k boolean, l uuid, m map<text, int>, n tuple<int, text>, o duration)";
+        Path file = directory.resolve("all.csv");
+        cluster.runCql("""
+                USE test; CREATE TABLE source %1$s; CREATE TABLE target %1$s;
+                INSERT INTO source (id, a, b, c, d, e, f, g, h, i, j, k, l, m, n, o) VALUES (-1, '=1+1', '',
+                    'é "q",
+                line', '2024-02-29T12:00:00.123Z', '2024-02-29', '23:59:59.5', 0xcafe, '::1', -1.50, 1e-9, true,
+                    123e4567-e89b-12d3-a456-426614174000, {'it''s': 1}, (1, 'x'), 1h30m);
+                INSERT INTO source (id, a) VALUES (2, '''=x');
+                COPY source TO '%2$s'; COPY target FROM '%2$s'""".formatted(columns, file)).assertSuccess("Exported 2 rows", "Imported 2 rows");
+
+        assertThat(cluster.runCql("SELECT * FROM test.target")).isEqualTo(cluster.runCql("SELECT * FROM test.source"));
+        assertThat(Files.readString(file)).contains("\"'=1+1\"", "\"-1\"");
+    }
+
+    @Test
+    void importReadsSpreadsheetDialectsAndExplainsErrors() throws Exception {
+        cluster.runCql("CREATE TABLE test.plays (id int PRIMARY KEY, title text, day date)")
+                .assertSuccess();
+        Path file = directory.resolve("plays.csv");
+        String copy = "COPY test.plays FROM '" + file + "'";
+
+        Files.writeString(file, "\uFEFFTitle;ID;day\r\nCafé;1;2024-01-02\r\n;;\r\n");
+        cluster.runCql(copy + "; SELECT id, title, day FROM test.plays").assertSuccess("1  Café   2024-01-02");
+
+        Files.writeString(file, "id,day\n2,2024-01-02\n3,01/02/2024\n");
+        cluster.runCql(copy).assertFailure("line 3", "column day", "01/02/2024", "1 earlier row");
+
+        Files.writeString(file, "Plays\nid,title\n4,Café\n", Charset.forName("windows-1252"));
+        cluster.runCql(copy).assertFailure("ENCODING");
+        cluster.runCql(copy + " WITH ENCODING = 'windows-1252'").assertFailure("SKIPROWS");
+        cluster.runCql(copy + " WITH ENCODING = 'windows-1252' AND SKIPROWS = 1")
+                .assertSuccess("Imported 1 row");
+    }
+}
