@@ -21,7 +21,10 @@ final class BandBalancer {
     private final RackRule rule;
     private final int firstSlot;
     private final int slotLimit;
+    private final int fairLoad;
     private final int[] loads;
+    /** Per donor, the node to which it last gave a position. */
+    private final int[] lastReceivers;
     /** Per node, its positions in the band. Those that it gained come last, because passing them on moves no data. */
     private final List<List<Position>> positions = new ArrayList<>();
 
@@ -30,23 +33,25 @@ final class BandBalancer {
         this.rule = rule;
         this.firstSlot = firstSlot;
         this.slotLimit = slotLimit;
+        fairLoad = Math.ceilDiv(lists.length * slotLimit, nodeCount);
         loads = new int[nodeCount];
+        lastReceivers = new int[nodeCount];
+        Arrays.fill(lastReceivers, VACANT);
         for (int node = 0; node < nodeCount; node++) {
             positions.add(new ArrayList<>());
         }
     }
 
     void balance() {
-        int vacancyCount = keepValidOccupants();
-        fillVacancies(Math.max(1, vacancyCount / (CHUNKS_PER_NODE * loads.length)));
+        keepValidOccupants();
+        fillVacancies();
         boolean hasMoved;
         do {
             hasMoved = levelLoads();
         } while (hasMoved);
     }
 
-    private int keepValidOccupants() {
-        int vacancyCount = 0;
+    private void keepValidOccupants() {
         for (int range = 0; range < lists.length; range++) {
             int[] list = lists[range];
             for (int slot = 0; slot < slotLimit; slot++) {
@@ -56,24 +61,32 @@ final class BandBalancer {
                     assign(new Position(range, slot), list[slot]);
                 } else {
                     list[slot] = VACANT;
-                    vacancyCount++;
                 }
             }
         }
-        return vacancyCount;
     }
 
-    private void fillVacancies(int maxChunkLength) {
-        for (int start = 0, end = 1; start < lists.length; start = end++) {
-            while (end < lists.length && end - start < maxChunkLength && Arrays.equals(lists[start], lists[end])) {
-                end++;
+    /** Gives adjacent ranges with equal lists to the same nodes, until one of those reaches the fair load. */
+    private void fillVacancies() {
+        int maxChunkLength = Math.ceilDiv(lists.length * (slotLimit - firstSlot), CHUNKS_PER_NODE * loads.length);
+        int[] chunkPattern = {};
+        int chunkLength = 0;
+        for (int range = 0; range < lists.length; range++) {
+            int[] list = lists[range];
+            boolean extendsChunk = chunkLength < maxChunkLength && Arrays.equals(chunkPattern, list);
+            for (int slot = firstSlot; slot < slotLimit && extendsChunk; slot++) {
+                extendsChunk = list[slot] != VACANT || loads[lists[range - 1][slot]] != fairLoad;
             }
+            chunkPattern = list.clone();
+            chunkLength = extendsChunk ? chunkLength + 1 : 1;
             for (int slot = firstSlot; slot < slotLimit; slot++) {
-                if (lists[start][slot] == VACANT) {
-                    int node = findLeastLoaded(new Position(start, slot), Integer.MAX_VALUE, start);
-                    for (int range = start; range < end; range++) {
-                        assign(new Position(range, slot), node);
-                    }
+                if (list[slot] == VACANT) {
+                    var position = new Position(range, slot);
+                    assign(
+                            position,
+                            extendsChunk
+                                    ? lists[range - 1][slot]
+                                    : findLeastLoaded(position, Integer.MAX_VALUE, range));
                 }
             }
         }
@@ -87,7 +100,7 @@ final class BandBalancer {
         for (int level = statistics.getMax(); level >= statistics.getMin() + 2; level--) {
             for (int donor = 0; donor < loads.length; donor++) {
                 if (loads[donor] == level && !isStuck[donor]) {
-                    isStuck[donor] = !donatePosition(donor);
+                    isStuck[donor] = !donateToLastReceiver(donor) && !donateToLeastLoaded(donor);
                     hasMoved |= !isStuck[donor];
                 }
             }
@@ -95,7 +108,28 @@ final class BandBalancer {
         return hasMoved;
     }
 
-    private boolean donatePosition(int donor) {
+    /** Keeps a donor's ranges together, so that their receiver gains few new peers. */
+    private boolean donateToLastReceiver(int donor) {
+        int receiver = lastReceivers[donor];
+        List<Position> owned = positions.get(donor);
+        if (receiver == VACANT || owned.isEmpty() || loads[receiver] + 2 > Math.min(fairLoad, loads[donor])) {
+            return false;
+        }
+        Position position = owned.getLast();
+        boolean canPlace = rule.canPlace(lists[position.range()], slotLimit, position.slot(), receiver);
+        if (canPlace) {
+            transfer(donor, owned.size() - 1, receiver);
+        }
+        return canPlace;
+    }
+
+    private void transfer(int donor, int positionIndex, int receiver) {
+        loads[donor]--;
+        lastReceivers[donor] = receiver;
+        assign(positions.get(donor).remove(positionIndex), receiver);
+    }
+
+    private boolean donateToLeastLoaded(int donor) {
         List<Position> owned = positions.get(donor);
         int bestIndex = -1;
         int bestReceiver = VACANT;
@@ -117,8 +151,7 @@ final class BandBalancer {
         if (bestReceiver == VACANT) {
             return false;
         }
-        loads[donor]--;
-        assign(owned.remove(bestIndex), bestReceiver);
+        transfer(donor, bestIndex, bestReceiver);
         return true;
     }
 

@@ -38,8 +38,10 @@ public final class RingPlanner {
         var rule = new RackRule(nodes, slotCount);
         new BandBalancer(lists, rule, nodes.size(), 0, baseSlotCount).balance();
         groupEqualLists(lists, base);
-        for (int factor : factors.headSet(baseSlotCount)) {
-            balancePrefix(lists, rule, nodes.size(), factor, baseSlotCount);
+        int slotLimit = baseSlotCount;
+        for (int factor : factors.headSet(baseSlotCount).reversed()) {
+            balancePrefix(lists, rule, nodes.size(), factor, slotLimit);
+            slotLimit = factor;
         }
         for (int slot = baseSlotCount; slot < slotCount; slot++) {
             new BandBalancer(lists, rule, nodes.size(), slot, slot + 1).balance();
@@ -58,23 +60,24 @@ public final class RingPlanner {
         return indexes;
     }
 
-    /** Balances a replication factor below three by reordering the base slots, which leaves their set unchanged. */
-    private static void balancePrefix(int[][] lists, RackRule rule, int nodeCount, int factor, int baseSlotCount) {
+    /** Balances a factor below three by reordering the slots below slotLimit, which leaves their set unchanged. */
+    private static void balancePrefix(int[][] lists, RackRule rule, int nodeCount, int factor, int slotLimit) {
         var loads = new int[nodeCount];
         for (int[] list : lists) {
             Arrays.stream(list, 0, factor).forEach(node -> loads[node]++);
         }
         int fairLoad = Math.ceilDiv(lists.length * factor, nodeCount);
-        int slot = factor - 1;
         for (int[] list : lists) {
-            for (int otherSlot = factor; otherSlot < baseSlotCount; otherSlot++) {
-                int donor = list[slot];
-                int receiver = list[otherSlot];
-                if (loads[donor] > fairLoad && loads[receiver] < fairLoad && rule.canSwap(list, slot, otherSlot)) {
-                    list[slot] = receiver;
-                    list[otherSlot] = donor;
-                    loads[donor]--;
-                    loads[receiver]++;
+            for (int slot = 0; slot < factor; slot++) {
+                for (int otherSlot = factor; otherSlot < slotLimit; otherSlot++) {
+                    int donor = list[slot];
+                    int receiver = list[otherSlot];
+                    if (loads[donor] > fairLoad && loads[receiver] < fairLoad && rule.canSwap(list, slot, otherSlot)) {
+                        list[slot] = receiver;
+                        list[otherSlot] = donor;
+                        loads[donor]--;
+                        loads[receiver]++;
+                    }
                 }
             }
         }

@@ -1,0 +1,180 @@
+package dev.tutti.cluster;
+
+import static dev.tutti.cluster.TestMetadata.createKeyspace;
+import static dev.tutti.cluster.TestMetadata.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.TestCluster.Node;
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.simulation.SimulatedDisk;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ConsensusTest {
+    @Test
+    void returnsOnceEveryLiveNodeHasTheChange() {
+        TestCluster cluster = TestCluster.start(30);
+
+        cluster.get(17).propose(createKeyspace("music", 3));
+
+        assertThat(cluster.nodes).allMatch(node -> node.getMetadata().getKeyspace("music") != null);
+    }
+
+    @Test
+    void appliesExactlyOneOfConcurrentConflictingChanges() {
+        TestCluster cluster = TestCluster.start(9);
+
+        List<Reason> reasons = cluster.simulation.await(Futures.collect(cluster.nodes.stream()
+                .map(node -> node.getService()
+                        .propose(createKeyspace("music", 3))
+                        .handle((_, failure) ->
+                                failure == null ? null : ((ChangeFailedException) Futures.unwrap(failure)).getReason()))
+                .toList()));
+
+        assertThat(reasons).filteredOn(Reason.ALREADY_EXISTS::equals).hasSize(8);
+        assertThat(reasons).containsNull();
+    }
+
+    @Test
+    void judgesChangeAgainstLatestEpochWhenProposerIsBehind() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.isolate(List.of(cluster.get(2)));
+        cluster.get(0).propose(createKeyspace("music", 3));
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(cluster.get(2).propose(createTable("music", "likes")).getTables())
+                .hasSize(1);
+    }
+
+    @Test
+    void decidesWithAnyRackDown() {
+        for (String rack : List.of("rack0", "rack1", "rack2")) {
+            TestCluster cluster = TestCluster.start(9);
+            cluster.select(node -> node.rack.equals(rack)).forEach(node -> node.machine.losePower());
+
+            cluster.select(Node::isServing).getFirst().propose(createKeyspace("music", 3));
+        }
+    }
+
+    @Test
+    void decidesAfterAllNodesRestartAtOnce() {
+        TestCluster cluster = TestCluster.start(6);
+        cluster.get(0).propose(createKeyspace("music", 3));
+        cluster.nodes.forEach(node -> node.machine.losePower());
+        cluster.nodes.forEach(Node::start);
+
+        assertThat(cluster.get(5).propose(createTable("music", "likes")).getTables())
+                .hasSize(1);
+    }
+
+    @Test
+    void refusesChangesWithoutMajorityUntilOperatorRecovers() {
+        TestCluster cluster = TestCluster.start(6);
+        Node survivor = cluster.get(0);
+        assertThat(cluster.waitForFailure(survivor.getService().recoverMetadata()))
+                .hasMessageContaining("needs no recovery");
+        List<Node> lost = cluster.getAcceptors(survivor).subList(1, 4);
+        lost.forEach(node -> node.machine.losePower());
+        assertThat(survivor.getFailureReason(createKeyspace("music", 3))).isEqualTo(Reason.UNAVAILABLE);
+        cluster.runForSeconds(20);
+
+        cluster.simulation.await(survivor.getService().recoverMetadata());
+
+        lost.forEach(node -> survivor.propose(new RingChange.RemoveNode(node.getId())));
+        assertThat(survivor.propose(createKeyspace("music", 3)).getNodes()).hasSize(3);
+    }
+
+    @Test
+    void fencesAcceptorWhoseDiskForgotDecidedEpoch() {
+        TestCluster cluster = TestCluster.start(3);
+        Node rolledBack = cluster.get(0);
+        Node witness = cluster.get(1);
+        Node uninformed = cluster.get(2);
+        SimulatedDisk.Image image = rolledBack.machine.getDisk().createImage();
+        cluster.isolate(List.of(uninformed));
+        witness.propose(createKeyspace("first", 3));
+        rolledBack.machine.losePower();
+        rolledBack.machine.getDisk().restore(image);
+        cluster.simulation.getNetwork().heal();
+        cluster.isolate(List.of(witness));
+        rolledBack.start();
+
+        assertThat(uninformed.getFailureReason(createKeyspace("second", 3))).isEqualTo(Reason.UNAVAILABLE);
+
+        cluster.simulation.getNetwork().heal();
+        assertThat(uninformed.propose(createKeyspace("second", 3)).getKeyspaces())
+                .hasSize(2);
+    }
+
+    @Test
+    void letsRunningAcceptorVouchWhenThirdStaysDown() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.get(2).machine.losePower();
+        cluster.get(1).machine.losePower();
+        cluster.get(1).start();
+        cluster.runForSeconds(60);
+        assertThat(cluster.simulation
+                        .await(cluster.get(1).getService().getStatus())
+                        .isAcceptorFenced())
+                .isTrue();
+
+        assertThat(cluster.get(0).propose(createKeyspace("music", 3)).getKeyspaces())
+                .hasSize(1);
+    }
+
+    @Test
+    void replacesDeadAcceptorWithinItsRack() {
+        TestCluster cluster = TestCluster.start(9);
+        Node observer = cluster.get(0);
+        Node dead = cluster.getAcceptors(observer).getLast();
+        dead.machine.losePower();
+
+        cluster.waitUntil(
+                Duration.ofMinutes(1), () -> !cluster.getAcceptors(observer).contains(dead));
+
+        assertThat(cluster.getAcceptors(observer)).hasSize(5).anyMatch(node -> node.rack.equals(dead.rack));
+    }
+
+    @Test
+    void waitsForMajorityOfEveryRange() {
+        TestCluster cluster = TestCluster.start(3);
+        ClusterService service = cluster.get(0).getService();
+        long epoch = cluster.get(0).propose(createKeyspace("music", 3)).getEpoch();
+        cluster.isolate(List.of(cluster.get(0)));
+        assertThat(cluster.waitForFailure(service.waitUntilMajoritiesAdopt(1, epoch)))
+                .isInstanceOf(ChangeFailedException.class);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.get(2).machine.losePower();
+        assertThat(cluster.waitForFailure(service.waitUntilMajoritiesAdopt(1, epoch)))
+                .isNull();
+    }
+
+    @Test
+    void publishesEpochOnlyOnceFullDiskHasSpace() {
+        TestCluster cluster = TestCluster.start(3);
+        Node full = cluster.get(2);
+        full.machine.getDisk().setCapacityBytes(0);
+        long epoch = cluster.get(0).propose(createKeyspace("music", 3)).getEpoch();
+        CompletableFuture<?> fetch =
+                full.getService().fetchEpoch(epoch, cluster.get(0).getAddress());
+        assertThat(cluster.waitForFailure(fetch)).hasMessageContaining("not durable");
+
+        full.machine.getDisk().clearFaults();
+
+        cluster.waitUntil(Duration.ofSeconds(5), () -> full.getMetadata().getEpoch() == epoch);
+    }
+
+    @Test
+    void refusesSchemaChangeWhileClockIsWrong() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.get(0).machine.getClock().setOffsetMicros(3_600_000_000L);
+
+        assertThat(cluster.get(0).getFailureReason(createKeyspace("music", 3))).isEqualTo(Reason.UNAVAILABLE);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.tutti.cluster;
+
+import static dev.tutti.cluster.TestMetadata.createKeyspace;
+import static dev.tutti.cluster.TestMetadata.reportAllFills;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.TestCluster.Node;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.simulation.SimulatedDisk;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+    @Test
+    void foundsClusterAloneWithoutSeeds() {
+        Node node = new TestCluster(1, 1, 16).get(0).start(List.of(), null);
+
+        assertThat(node.getService().getStartKind()).isEqualTo(StartKind.FOUNDED);
+        assertThat(node.propose(createKeyspace("music", 3)).getReplicaSet(1, 0).current())
+                .containsExactly(1);
+    }
+
+    @Test
+    void foundsClusterOnlyAfterEverySeedReportsEmpty() {
+        var cluster = new TestCluster(1, 3, 16);
+        cluster.get(0).start();
+        cluster.get(1).start();
+        cluster.runForSeconds(60);
+        assertThat(cluster.get(0).startup).isNotDone();
+
+        cluster.get(2).start();
+        cluster.waitUntilFormed(TIMEOUT);
+
+        assertThat(cluster.nodes)
+                .extracting(node -> node.getService().getStartKind())
+                .containsExactly(StartKind.FOUNDED, StartKind.JOINED, StartKind.JOINED);
+    }
+
+    @Test
+    void admitsManyNodesInFewEpochs() {
+        assertThat(TestCluster.start(60).get(0).getMetadata().getEpoch()).isLessThan(12);
+    }
+
+    @Test
+    void keepsIdentityWhenPowerFailsWhileJoining() {
+        for (int operationCount = 0; operationCount < 15; operationCount++) {
+            TestCluster cluster = TestCluster.start(3);
+            Node joiner = cluster.addNode("rack0");
+            joiner.start().machine.losePowerAfter(operationCount);
+            cluster.runForSeconds(3);
+            if (!joiner.machine.isRunning()) {
+                joiner.start();
+            }
+
+            assertThat(joiner.getId()).isEqualTo(4);
+        }
+    }
+
+    @Test
+    void refusesEmptyDiskAtMemberAddressWithoutReplace() {
+        TestCluster cluster = TestCluster.start(3);
+        Node wiped = wipe(cluster.get(0)).start();
+
+        assertThat(cluster.waitForFailure(wiped.startup))
+                .isInstanceOf(MembershipException.class)
+                .hasMessageContaining("--replace");
+    }
+
+    @Test
+    void replacesNodeAtSameAddressAndRefusesItsOldDisk() {
+        TestCluster cluster = TestCluster.start(3);
+        Node node = cluster.get(0);
+        ReplicaSet before = node.propose(createKeyspace("music", 3)).getReplicaSet(1, 0);
+        SimulatedDisk.Image oldDisk = node.machine.getDisk().createImage();
+
+        wipe(node).start(cluster.getSeeds(), node.getAddress());
+
+        assertThat(node.getService().getStartKind()).isEqualTo(StartKind.REPLACED);
+        ReplicaSet after = node.getMetadata().getReplicaSet(1, 0);
+        assertThat(after.current()).isEqualTo(before.current());
+        assertThat(after.getAdmissionEpoch(1)).isEqualTo(after.version()).isGreaterThan(before.version());
+        assertThat(after.getAdmissionEpoch(2)).isEqualTo(before.version());
+
+        node.machine.losePower();
+        node.machine.getDisk().restore(oldDisk);
+        assertThat(cluster.waitForFailure(node.start().startup)).hasMessageContaining("or replaced");
+    }
+
+    @Test
+    void replacesNodeAtNewAddressOnceItIsDownAndStopsTheOldProcess() {
+        TestCluster cluster = TestCluster.start(4);
+        Node old = cluster.get(3);
+        Node replacement = cluster.addNode(old.rack).start(cluster.getSeeds(), old.getAddress());
+        cluster.runForSeconds(30);
+        assertThat(replacement.startup).isNotDone();
+
+        cluster.isolate(List.of(old));
+        assertThat(replacement.getId()).isEqualTo(old.getId());
+        cluster.simulation.getNetwork().heal();
+
+        assertThat(cluster.waitForFailure(old.getService().getTermination())).isInstanceOf(MembershipException.class);
+        old.machine.killProcess();
+        cluster.waitUntilFormed(TIMEOUT);
+    }
+
+    @Test
+    void stopsWipedSeedThatFoundedSecondCluster() {
+        TestCluster cluster = TestCluster.start(3);
+        Node seed = wipe(cluster.get(0)).start(List.of(), null);
+
+        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
+        assertThat(cluster.get(1).getService().getTermination()).isNotDone();
+    }
+
+    @Test
+    void completesDecommissionWithoutItsProposer() {
+        TestCluster cluster = TestCluster.start(5);
+        Node leaver = cluster.get(3);
+        cluster.get(0).propose(createKeyspace("music", 3));
+        cluster.get(4).propose(new RingChange.Decommission(leaver.getId()));
+        cluster.get(4).machine.losePower();
+        assertThat(leaver.getMetadata().requireNode(leaver.getId()).state()).isEqualTo(NodeState.LEAVING);
+
+        cluster.get(0)
+                .propose(reportAllFills(
+                        cluster.get(0).getMetadata(), cluster.get(0).getId()));
+
+        assertThat(cluster.waitForFailure(leaver.getService().getTermination())).isNull();
+    }
+
+    @Test
+    void refusesRemovedNodeThatRestarts() {
+        TestCluster cluster = TestCluster.start(4);
+        Node removed = cluster.get(3);
+        var removal = new RingChange.RemoveNode(removed.getId());
+        cluster.get(0).propose(createKeyspace("music", 3));
+        assertThat(cluster.get(0).getFailureReason(removal)).isEqualTo(Reason.INVALID);
+
+        removed.machine.losePower();
+        cluster.runForSeconds(15);
+        cluster.get(0).propose(removal);
+
+        assertThat(cluster.waitForFailure(removed.start().startup)).hasMessageContaining("empty the data directory");
+    }
+
+    @Test
+    void restoresDamagedMetadataFromSeeds() {
+        TestCluster cluster = TestCluster.start(3);
+        Node node = cluster.get(0);
+        node.propose(createKeyspace("music", 3));
+        node.machine.losePower();
+        SimulatedDisk disk = node.machine.getDisk();
+        for (String name : List.of("metadata", "vote")) {
+            Path file = TestCluster.DIRECTORY.resolve(name);
+            disk.flipBit(file, 0);
+            disk.flipBit(file, disk.readFile(file).length - 1);
+        }
+        disk.flipBit(TestCluster.DIRECTORY.resolve("identity"), 10);
+
+        assertThat(node.start().getId()).isEqualTo(1);
+        assertThat(node.getMetadata().getKeyspace("music")).isNotNull();
+    }
+
+    private static Node wipe(Node node) {
+        node.machine.losePower();
+        node.machine.getDisk().erase();
+        return node;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.tutti.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.simulation.SimulatedMachine;
+import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.core.simulation.Simulation;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+
+/** Simulated members without data. Fails the test if two of them ever publish different content for one epoch. */
+final class TestCluster {
+    static final Path DIRECTORY = Path.of("/data/cluster");
+    private static final int SEED_COUNT = 3;
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    final class Node {
+        final SimulatedMachine machine;
+        final String rack;
+        SimulatedProcess process;
+        CompletableFuture<ClusterService> startup = new CompletableFuture<>();
+
+        private Node(String address, String rack) {
+            machine = simulation.addMachine(address);
+            this.rack = rack;
+        }
+
+        Node start() {
+            return start(getSeeds(), null);
+        }
+
+        Node start(List<String> seeds, String replacedAddress) {
+            process = machine.startProcess();
+            EventLoop loop = process.getLoop(Endpoint.CONTROL_SHARD);
+            var rpc = new Rpc(loop, process.getTransport(Endpoint.CONTROL_SHARD));
+            ClusterSettings nodeSettings = settings.withNode(rack, seeds, replacedAddress);
+            var fileSystem = process.getFileSystem();
+            startup = Futures.callOn(loop, () -> ClusterMember.start(loop, rpc, fileSystem, DIRECTORY, nodeSettings, 2))
+                    .thenApply(service -> {
+                        recordEpoch(service.getMetadata());
+                        service.addMetadataListener(TestCluster.this::recordEpoch);
+                        service.setLocalStatus(NodeStatus.SERVING);
+                        return service;
+                    });
+            return this;
+        }
+
+        boolean isServing() {
+            return machine.isRunning() && startup.state() == CompletableFuture.State.SUCCESS;
+        }
+
+        ClusterService getService() {
+            return startup.isDone() ? startup.join() : simulation.await(startup);
+        }
+
+        ClusterMetadata getMetadata() {
+            return getService().getMetadata();
+        }
+
+        int getId() {
+            return getService().getLocalNodeId();
+        }
+
+        String getAddress() {
+            return machine.getAddress();
+        }
+
+        ClusterMetadata propose(MetadataChange change) {
+            return simulation.await(getService().propose(change));
+        }
+
+        ChangeFailedException.Reason getFailureReason(MetadataChange change) {
+            Throwable failure = waitForFailure(getService().propose(change));
+            assertThat(failure).isInstanceOf(ChangeFailedException.class);
+            return ((ChangeFailedException) failure).getReason();
+        }
+    }
+
+    final Simulation simulation;
+    final List<Node> nodes = new ArrayList<>();
+    private final ClusterSettings settings;
+    private final Map<String, Long> hashesByEpoch = new HashMap<>();
+
+    /** Creates the machines, which cycle through three racks, without starting them. */
+    TestCluster(long seed, int nodeCount, int rangeCount) {
+        simulation = new Simulation(seed);
+        Duration second = Duration.ofSeconds(1);
+        settings = new ClusterSettings("test", "dc1", "", List.of(), null, rangeCount, 30, second, second);
+        for (int index = 0; index < nodeCount; index++) {
+            addNode("rack" + index % 3);
+        }
+    }
+
+    static TestCluster start(int nodeCount) {
+        return new TestCluster(1, nodeCount, 16).startAll();
+    }
+
+    TestCluster startAll() {
+        nodes.forEach(Node::start);
+        waitUntilFormed(Duration.ofMinutes(3));
+        return this;
+    }
+
+    Node addNode(String rack) {
+        var node = new Node("10.0." + (nodes.size() + 1) / 256 + "." + (nodes.size() + 1) % 256, rack);
+        nodes.add(node);
+        return node;
+    }
+
+    Node get(int index) {
+        return nodes.get(index);
+    }
+
+    List<Node> select(Predicate<Node> predicate) {
+        return nodes.stream().filter(predicate).toList();
+    }
+
+    List<Node> getAcceptors(Node observer) {
+        return select(node -> observer.getMetadata().getAcceptorIds().contains(node.getId()));
+    }
+
+    List<String> getSeeds() {
+        return getAddresses(nodes.subList(0, Math.min(SEED_COUNT, nodes.size())));
+    }
+
+    static List<String> getAddresses(Collection<Node> selected) {
+        return selected.stream().map(Node::getAddress).toList();
+    }
+
+    void isolate(Collection<Node> side) {
+        simulation.getNetwork().partition(getAddresses(side), getAddresses(select(node -> !side.contains(node))));
+    }
+
+    /** Waits until every running node serves, trusts its clock, and sees all the others serve. */
+    void waitUntilFormed(Duration timeout) {
+        List<Node> running = select(node -> node.machine.isRunning());
+        waitUntil(
+                timeout,
+                () -> running.stream().allMatch(Node::isServing)
+                        && running.stream().allMatch(node -> node.getService().isClockTrusted())
+                        && isStatusEverywhere(running, running, NodeStatus.SERVING));
+    }
+
+    static boolean isStatusEverywhere(List<Node> observers, List<Node> subjects, NodeStatus expected) {
+        return observers.stream()
+                .allMatch(observer -> subjects.stream()
+                        .allMatch(subject -> observer.getService().getNodeStatus(subject.getId()) == expected));
+    }
+
+    /** Returns the simulated time that passed until the condition held. */
+    Duration waitUntil(Duration timeout, BooleanSupplier condition) {
+        Duration elapsed = Duration.ZERO;
+        for (; !condition.getAsBoolean(); elapsed = elapsed.plus(POLL_INTERVAL)) {
+            assertThat(elapsed).as("simulated time waited").isLessThan(timeout);
+            simulation.runFor(POLL_INTERVAL);
+        }
+        return elapsed;
+    }
+
+    void runForSeconds(int secondCount) {
+        simulation.runFor(Duration.ofSeconds(secondCount));
+    }
+
+    /** Returns null if the future succeeds. */
+    Throwable waitForFailure(CompletableFuture<?> future) {
+        return simulation.await(future.handle((_, failure) -> failure == null ? null : Futures.unwrap(failure)));
+    }
+
+    private void recordEpoch(ClusterMetadata metadata) {
+        long hash = Bytes.computeHash(Cbor.encode(metadata.getSnapshot()));
+        String key = metadata.getIdentity().id() + "@" + metadata.getEpoch();
+        assertThat(hash).as("content of %s", key).isEqualTo(hashesByEpoch.computeIfAbsent(key, _ -> hash));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.tutti.cluster.change;
+
+import static dev.tutti.cluster.TestMetadata.apply;
+import static dev.tutti.cluster.TestMetadata.applyWithDownNodes;
+import static dev.tutti.cluster.TestMetadata.completeMoves;
+import static dev.tutti.cluster.TestMetadata.createCandidate;
+import static dev.tutti.cluster.TestMetadata.createCluster;
+import static dev.tutti.cluster.TestMetadata.createKeyspace;
+import static dev.tutti.cluster.TestMetadata.createReplication;
+import static dev.tutti.cluster.TestMetadata.reportAllFills;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.FillTask;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RingChangeTest {
+    private static final int JOINER_ID = 7;
+    private static final RingChange JOIN = new RingChange.Join(createCandidate(JOINER_ID, 0));
+
+    private final ClusterMetadata stable = apply(createCluster(16, 2, 2, 2), createKeyspace("music", 3));
+    private final ClusterMetadata joining = apply(stable, JOIN);
+
+    @Test
+    void admitsAtOnceWhileNoKeyspaceExists() {
+        ClusterMetadata metadata = apply(createCluster(16, 2, 2, 2), JOIN, JOIN);
+
+        assertThat(metadata.getNodes()).hasSize(7).allMatch(node -> node.state() == NodeState.NORMAL);
+    }
+
+    @Test
+    void cutsOverRangeByRangeAsJoinerReports() {
+        FillTask task = joining.getFillTasks(JOINER_ID).getFirst();
+        assertThat(task.sources())
+                .isEqualTo(stable.getReplicaSet(1, task.range()).current());
+        assertThat(task.departingSources()).hasSize(1);
+        assertThat(task.requiredSourceCount()).isEqualTo(2);
+        assertThat(joining.computeAdvertisedTokens().get(JOINER_ID)).isEmpty();
+
+        ClusterMetadata partial = apply(
+                joining,
+                new RingChange.ReportFilled(
+                        JOINER_ID, List.of(new RingChange.FilledRange(1, task.range(), task.version()))));
+
+        ReplicaSet replicas = partial.getReplicaSet(1, task.range());
+        assertThat(replicas.current()).isEqualTo(replicas.target()).contains(JOINER_ID);
+        assertThat(replicas.version()).isEqualTo(partial.getEpoch());
+        assertThat(replicas.getAdmissionEpoch(JOINER_ID)).isEqualTo(joining.getEpoch());
+        assertThat(partial.requireNode(JOINER_ID).state()).isEqualTo(NodeState.JOINING);
+        assertThat(completeMoves(partial).requireNode(JOINER_ID).state()).isEqualTo(NodeState.NORMAL);
+    }
+
+    @Test
+    void ignoresFillOfReplacedDisk() {
+        var replacement = new RingChange.Candidate("node7", "rack0", 4, 99);
+
+        ClusterMetadata metadata =
+                apply(joining, new RingChange.Replace(JOINER_ID, replacement), reportAllFills(joining, JOINER_ID));
+
+        assertThat(metadata.getFillTasks(JOINER_ID)).hasSameSizeAs(joining.getFillTasks(JOINER_ID));
+        assertThat(metadata.getEndpoint(JOINER_ID, 7).shard()).isEqualTo(3);
+    }
+
+    @Test
+    void cancellingRestoresThePlacement() {
+        ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
+
+        for (ClusterMetadata cancelled : List.of(
+                apply(joining, new RingChange.CancelMove(JOINER_ID)), apply(leaving, new RingChange.CancelMove(1)))) {
+            assertThat(cancelled.countRanges(ReplicaSet::isMoving)).isZero();
+            assertThat(cancelled.getNodes()).isEqualTo(stable.getNodes());
+            assertThat(cancelled.computeAdvertisedTokens()).isEqualTo(stable.computeAdvertisedTokens());
+        }
+    }
+
+    @Test
+    void removedNodeIsNoSourceAndItsIdIsNeverReused() {
+        ClusterMetadata removing = applyWithDownNodes(stable, List.of(6), new RingChange.RemoveNode(6));
+
+        assertThat(removing.getFillTasks(3)).isNotEmpty().allSatisfy(task -> {
+            assertThat(task.sources()).hasSize(2).doesNotContain(6);
+            assertThat(task.departingSources()).isEmpty();
+        });
+        ClusterMetadata rejoined = apply(completeMoves(removing), new RingChange.Join(createCandidate(6, 2)));
+        assertThat(rejoined.getNodeByAddress("node6").id()).isEqualTo(7);
+        assertThat(rejoined.isNodeRemoved(6)).isTrue();
+    }
+
+    @Test
+    void retainedReplicasFillWhenFactorShrinks() {
+        ClusterMetadata shrinking = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(1)));
+
+        assertThat(shrinking.countRanges(ReplicaSet::isMoving)).isEqualTo(16);
+        assertThat(shrinking.getFillTasks(1)).isNotEmpty().allMatch(FillTask::isRetained);
+        assertThat(completeMoves(shrinking).getReplicaSet(1, 0).members()).hasSize(1);
+    }
+
+    @Test
+    void cutsOverOnlyAfterEveryPendingReplicaReports() {
+        ClusterMetadata growing = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(5)));
+        int[] pendingIds = growing.getReplicaSet(1, 0).unfilled();
+
+        ClusterMetadata partial = apply(growing, reportAllFills(growing, pendingIds[0]));
+
+        assertThat(partial.getReplicaSet(1, 0).current()).hasSize(3);
+        assertThat(apply(partial, reportAllFills(growing, pendingIds[1]))
+                        .getReplicaSet(1, 0)
+                        .current())
+                .hasSize(5);
+    }
+
+    @Test
+    void refusesToLeaveTooFewCopies() {
+        ClusterMetadata three = apply(createCluster(16, 1, 1, 1), createKeyspace("music", 3));
+
+        assertThatThrownBy(() -> apply(three, new RingChange.Decommission(1)))
+                .hasMessageContaining("nodeCount=2 is below replication factor 3");
+        assertThatThrownBy(() -> apply(createCluster(16, 1), new RingChange.Decommission(1)))
+                .hasMessageContaining("last node");
+    }
+
+    @Test
+    void refusesRemovalThatCouldLoseAcknowledgedWrites() {
+        ClusterMetadata single = apply(stable, createKeyspace("single", 1));
+
+        assertThatThrownBy(() -> applyWithDownNodes(single, List.of(1), new RingChange.RemoveNode(1)))
+                .hasMessageContaining("could lose acknowledged writes of keyspace single");
+        assertThatThrownBy(() -> applyWithDownNodes(stable, List.of(1, 2, 5), new RingChange.RemoveNode(1)))
+                .hasMessageContaining("liveCount=1 is below requiredCount=2");
+    }
+}

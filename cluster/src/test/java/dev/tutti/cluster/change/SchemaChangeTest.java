@@ -1,0 +1,131 @@
+package dev.tutti.cluster.change;
+
+import static dev.tutti.cluster.TestMetadata.apply;
+import static dev.tutti.cluster.TestMetadata.createCluster;
+import static dev.tutti.cluster.TestMetadata.createKeyspace;
+import static dev.tutti.cluster.TestMetadata.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.cluster.metadata.Role;
+import dev.tutti.cluster.metadata.TableMetadata;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SchemaChangeTest {
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private final ClusterMetadata base =
+            apply(createCluster(16, 1, 1, 1), createKeyspace("music", 3), createTable("music", "likes"));
+
+    @Test
+    void rejectsWithTypedReasons() {
+        assertRejected(createKeyspace("music", 1), Reason.ALREADY_EXISTS);
+        assertRejected(createTable("music", "likes"), Reason.ALREADY_EXISTS);
+        assertRejected(createTable("films", "likes"), Reason.NOT_FOUND);
+        assertRejected(new SchemaChange.DropTable("music", "plays"), Reason.NOT_FOUND);
+        assertRejected(new RoleChange.DropRole("nobody"), Reason.NOT_FOUND);
+        assertRejected(createKeyspace("films", 0), Reason.INVALID);
+        assertRejected(new SchemaChange.DropColumns("music", "likes", List.of("id"), false), Reason.INVALID);
+        assertRejected(addValueColumn(), Reason.INVALID);
+    }
+
+    @Test
+    void givesReaddedColumnNewId() {
+        TableMetadata table = apply(
+                        base, new SchemaChange.DropColumns("music", "likes", List.of("value"), false), addValueColumn())
+                .getTable("music", "likes");
+
+        assertThat(table.droppedColumnIds()).containsExactly(3);
+        assertThat(table.getColumn("value").id()).isEqualTo(4);
+    }
+
+    @Test
+    void truncationAllocatesNewIdAndKeepsUuid() {
+        ClusterMetadata truncated = apply(base, new SchemaChange.TruncateTable("music", "likes"));
+
+        assertThat(truncated.isTableDropped(1)).isTrue();
+        assertThat(truncated.isTableDropped(3)).isFalse();
+        assertThat(truncated.getTable(2).uuid()).isEqualTo(base.getTable(1).uuid());
+        assertThat(truncated.getSchemaVersion()).isNotEqualTo(base.getSchemaVersion());
+    }
+
+    @Test
+    void refusesBackdatedWritesOnlyOnceTableIsOlderThanItsGrace() {
+        GracePolicy policy = base.getTable(1).gracePolicy();
+
+        assertThat(policy.isBackdated(-1000 * SECOND_MICROS, 59 * SECOND_MICROS))
+                .isFalse();
+        assertThat(policy.getPurgeHorizonMicros(59 * SECOND_MICROS)).isEqualTo(Long.MIN_VALUE);
+        assertThat(policy.isBackdated(40 * SECOND_MICROS, 100 * SECOND_MICROS)).isTrue();
+        assertThat(policy.isBackdated(40 * SECOND_MICROS + 1, 100 * SECOND_MICROS))
+                .isFalse();
+    }
+
+    @Test
+    void raisingGraceNeverReadmitsRefusedTimestamps() {
+        var raise = new SchemaChange.AlterTableOptions("music", "likes", 1000, null, null);
+
+        GracePolicy policy = MetadataEditor.apply(base, raise, 100 * SECOND_MICROS)
+                .getTable(1)
+                .gracePolicy();
+
+        assertThat(policy.isBackdated(40 * SECOND_MICROS, 101 * SECOND_MICROS)).isTrue();
+        assertThat(policy.isBackdated(41 * SECOND_MICROS, 500 * SECOND_MICROS)).isFalse();
+    }
+
+    @Test
+    void raisesGraceToClusterMinimum() {
+        ClusterMetadata metadata = apply(base, new SchemaChange.AlterTableOptions("music", "likes", 0, null, null));
+
+        assertThat(metadata.getTable(1).gracePolicy().graceMicros()).isEqualTo(30 * SECOND_MICROS);
+    }
+
+    @Test
+    void recreatedKeyspaceInheritsNeitherTablesNorGrants() {
+        ClusterMetadata granted = apply(
+                base,
+                new RoleChange.CreateRole("app", "hash", false),
+                new RoleChange.GrantRights(
+                        "app",
+                        List.of(new Role.Grant("music", Role.Right.WRITE), new Role.Grant(null, Role.Right.READ))));
+        assertThat(granted.getRole("app").hasRight("music", Role.Right.WRITE)).isTrue();
+
+        ClusterMetadata recreated = apply(granted, new SchemaChange.DropKeyspace("music"), createKeyspace("music", 3));
+
+        assertThat(recreated.getKeyspace("music").id()).isEqualTo(2);
+        assertThat(recreated.getTables()).isEmpty();
+        assertThat(recreated.getRole("app").hasRight("music", Role.Right.WRITE)).isFalse();
+        assertThat(recreated.getRole("app").hasRight("music", Role.Right.READ)).isTrue();
+    }
+
+    @Test
+    void registersEveryChangeTypeForSerialization() {
+        List<Class<?>> registered = Arrays.stream(
+                        MetadataChange.class.getAnnotation(JsonSubTypes.class).value())
+                .<Class<?>>map(JsonSubTypes.Type::value)
+                .toList();
+
+        for (Class<?> family : MetadataChange.class.getPermittedSubclasses()) {
+            assertThat(registered).contains(family.getPermittedSubclasses());
+        }
+    }
+
+    private static SchemaChange addValueColumn() {
+        var column = new SchemaChange.ColumnDefinition("value", ColumnKind.REGULAR, "int", false);
+        return new SchemaChange.AddColumns("music", "likes", List.of(column), false);
+    }
+
+    private void assertRejected(MetadataChange change, Reason expected) {
+        assertThatThrownBy(() -> apply(base, change))
+                .isInstanceOfSatisfying(
+                        ChangeFailedException.class,
+                        failure -> assertThat(failure.getReason()).isEqualTo(expected));
+    }
+}
