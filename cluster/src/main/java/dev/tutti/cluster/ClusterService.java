@@ -28,8 +28,8 @@ public interface ClusterService {
     void addStatusListener(StatusListener listener);
 
     /**
-     * Has the change decided. The result, which contains it, comes once every live node has adopted it or a few
-     * seconds have passed, so a schema statement needs no further wait for agreement. Fails with {@link
+     * Has the change decided. The result, which contains it, comes once every live node has adopted it or 1.5 probe
+     * intervals have passed, so a schema statement needs no further wait for agreement. Fails with {@link
      * ChangeFailedException}.
      */
     CompletableFuture<ClusterMetadata> propose(MetadataChange change);

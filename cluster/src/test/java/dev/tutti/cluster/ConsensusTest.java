@@ -73,6 +73,20 @@ class ConsensusTest {
     }
 
     @Test
+    void replacesAcceptorWhoseDiskDiedInOutageOfAllNodes() {
+        TestCluster cluster = TestCluster.start(3);
+        Node replaced = cluster.get(2);
+        cluster.nodes.forEach(node -> node.machine.losePower());
+        replaced.machine.getDisk().erase();
+        cluster.get(0).start();
+        cluster.get(1).start();
+
+        replaced.start(cluster.getSeeds(), replaced.getAddress());
+
+        cluster.waitUntilFormed(Duration.ofSeconds(30));
+    }
+
+    @Test
     void refusesChangesWithoutMajorityUntilOperatorRecovers() {
         TestCluster cluster = TestCluster.start(6);
         Node survivor = cluster.get(0);

@@ -1,5 +1,7 @@
 package dev.tutti.cluster.admission;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;
@@ -16,7 +18,11 @@ final class AdmissionProtocol {
             String dataCenter,
             Candidate candidate,
             @Nullable String replacedAddress,
-            @Nullable UUID formerClusterId) {}
+            @Nullable UUID formerClusterId) {
+        AdmissionRequest {
+            requireNonNull(candidate, "candidate");
+        }
+    }
 
     enum Verdict {
         ADMITTED,

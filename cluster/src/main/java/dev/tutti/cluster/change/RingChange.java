@@ -1,11 +1,24 @@
 package dev.tutti.cluster.change;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 
 /** A change of membership or placement. Once decided, it proceeds without its proposer. */
 public sealed interface RingChange extends MetadataChange {
     /** A process with a data directory that is not a member yet. */
-    record Candidate(String address, String rack, int shardCount, long diskId) {}
+    record Candidate(String address, String rack, int shardCount, long diskId) {
+        private static final int MAX_SHARD_COUNT = 1024;
+
+        public Candidate {
+            requireNonNull(address, "address");
+            requireNonNull(rack, "rack");
+            if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+                throw new IllegalArgumentException(
+                        "shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+            }
+        }
+    }
 
     /** The version of a range's replica set at which a fill was done. */
     record FilledRange(int keyspaceId, int range, long version) {}

@@ -15,6 +15,8 @@ import java.util.stream.LongStream;
  */
 public final class ClockMonitor {
     private static final int MAX_SAMPLE_COUNT = 6;
+    /** A pause between reading the two clocks looks like a jump, so a negative verdict is measured again. */
+    private static final int MEASUREMENT_ATTEMPT_COUNT = 2;
 
     private final Clock clock;
     private final long maxOffsetMicros;
@@ -34,9 +36,12 @@ public final class ClockMonitor {
         if (isOnlyMember) {
             return true;
         }
-        long[] peerSamples = samples;
-        // A pause between the two readings must not look like a jump, so a negative verdict is measured again.
-        return hasMajority(peerSamples) || hasMajority(peerSamples);
+        for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
+            if (hasMajority(samples)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Returns this node's wall time minus the median of its peers', or zero if no peer has been measured. */

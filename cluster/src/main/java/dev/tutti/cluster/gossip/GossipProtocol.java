@@ -1,5 +1,7 @@
 package dev.tutti.cluster.gossip;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;
@@ -17,9 +19,18 @@ final class GossipProtocol {
             long epoch,
             long knownBootId,
             long knownSequence,
-            long[] rumors) {}
+            long[] rumors) {
+        Ping {
+            requireNonNull(clusterId, "clusterId");
+            requireNonNull(rumors, "rumors");
+        }
+    }
 
-    record Ack(long epoch, long wallMicros, long bootId, long sequence, long[] rumors) {}
+    record Ack(long epoch, long wallMicros, long bootId, long sequence, long[] rumors) {
+        Ack {
+            requireNonNull(rumors, "rumors");
+        }
+    }
 
     /** Asks the receiver to probe targetId, in case only the sender's link to it is bad. */
     record IndirectPing(UUID clusterId, int targetId) implements MemberContext.Request {}

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
 
 /** Pulls missing epochs from a peer that has them, and serves such pulls. Confined to the control loop. */
 public final class EpochFetcher {
@@ -44,8 +43,8 @@ public final class EpochFetcher {
         }
         // The first attempt may share a fetch that began before the epoch existed, or one from another source.
         return fetchIfBehind(epoch, sourceAddress)
-                .handle((_, _) -> fetchIfBehind(epoch, sourceAddress))
-                .thenCompose(Function.identity())
+                .exceptionally(_ -> null)
+                .thenCompose(_ -> fetchIfBehind(epoch, sourceAddress))
                 .thenCompose(_ -> waitUntilPublished(epoch, sourceAddress));
     }
 

@@ -8,9 +8,9 @@ import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.core.runtime.Futures;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
@@ -36,6 +36,9 @@ public final class Acceptor {
     private final AcceptorFence fence;
     private final boolean isDiskDamaged;
     private final long startNanos;
+    /** Declared by proposers since the last recovery attempt. */
+    private final Set<Integer> lostNodeIds = new HashSet<>();
+
     private Vote vote;
     private boolean isRecovering;
     private boolean hasRefusedBallot;
@@ -85,7 +88,10 @@ public final class Acceptor {
         Ballot ballot = request.ballot();
         boolean isFenced = fence.isFenced(epoch);
         if (ballot == null || isFenced || vote.promised().isAbove(ballot)) {
-            hasRefusedBallot |= isFenced && ballot != null;
+            if (isFenced && ballot != null) {
+                hasRefusedBallot = true;
+                lostNodeIds.addAll(request.lostNodeIds());
+            }
             return CompletableFuture.completedFuture(
                     new VoteResponse(context.localNodeId(), headEpoch, false, isFenced, vote));
         }
@@ -117,11 +123,10 @@ public final class Acceptor {
             return;
         }
         context.loop()
-                .requireSuccess(Futures.collect(PaxosProtocol.callAcceptors(context, base, null, null))
+                .requireSuccess(PaxosProtocol.inquireAcceptors(context, base)
                         .thenCompose(responses -> mergePeerVotes(
                                 base,
                                 responses.stream()
-                                        .flatMap(Optional::stream)
                                         .filter(response -> response.acceptorId() != context.localNodeId())
                                         .toList()))
                         .thenCompose(_ -> context.loop().delay(context.toNanos(RECOVERY_RETRY_INTERVALS)))
@@ -149,7 +154,12 @@ public final class Acceptor {
 
     private boolean isEvidenceSufficient(ClusterMetadata base, List<VoteResponse> responses) {
         int acceptorCount = base.getAcceptorIds().size();
-        if (AcceptorFence.coversEveryMajority(acceptorCount, responses)) {
+        long lostCount = base.getAcceptorIds().stream()
+                .filter(id -> lostNodeIds.contains(id) && !isAlive.test(id))
+                .filter(id -> responses.stream().noneMatch(response -> response.acceptorId() == id))
+                .count();
+        lostNodeIds.clear();
+        if (AcceptorFence.coversEveryMajority(acceptorCount, lostCount, responses)) {
             return true;
         }
         boolean isVouchedFor = hasRefusedBallot

@@ -28,9 +28,12 @@ final class AcceptorFence {
     /**
      * Returns whether the responses of other acceptors include a member of every majority that this one was part of.
      * When all of them respond, that holds unless the whole majority has lost its votes.
+     *
+     * @param lostCount the absent acceptors whose disks are gone, which is as if they had responded with nothing
      */
-    static boolean coversEveryMajority(int acceptorCount, List<VoteResponse> peerResponses) {
-        return peerResponses.size() == acceptorCount - 1 || countUnfenced(peerResponses) > acceptorCount / 2;
+    static boolean coversEveryMajority(int acceptorCount, long lostCount, List<VoteResponse> peerResponses) {
+        boolean haveAllResponded = peerResponses.size() + lostCount == acceptorCount - 1;
+        return (haveAllResponded && lostCount <= acceptorCount / 2) || countUnfenced(peerResponses) > acceptorCount / 2;
     }
 
     /** Returns whether a peer that has its votes can vouch for this acceptor, and a majority would then be up. */

@@ -10,9 +10,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.core.bytes.Cbor;
-import dev.tutti.core.runtime.Futures;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,10 +60,9 @@ public final class AcceptorMaintenance {
     /** Starts a new epoch with live acceptors, without Paxos. Refused while Paxos can work, or this node is behind. */
     public CompletableFuture<ClusterMetadata> forceNewAcceptors() {
         ClusterMetadata base = context.getMetadata();
-        return Futures.collect(PaxosProtocol.callAcceptors(context, base, null, null))
-                .thenCompose(results -> {
-                    requireLostMajority(
-                            base, results.stream().flatMap(Optional::stream).toList());
+        return PaxosProtocol.inquireAcceptors(context, base)
+                .thenCompose(responses -> {
+                    requireLostMajority(base, responses);
                     // The node id keeps two simultaneous recoveries from producing equal epochs.
                     long epoch = base.getEpoch() + RECOVERY_EPOCH_GAP * context.localNodeId();
                     ClusterMetadata recovered = MetadataEditor.recover(base, epoch, liveness.getDownNodeIds());

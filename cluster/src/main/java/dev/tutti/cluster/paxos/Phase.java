@@ -4,6 +4,7 @@ import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,13 @@ final class Phase {
 
     /** Runs a prepare, or an accept if entry is not null, for the epoch after base. Never fails. */
     static CompletableFuture<Result> run(
-            MemberContext context, ClusterMetadata base, Ballot ballot, @Nullable LogEntry entry) {
+            MemberContext context,
+            ClusterMetadata base,
+            Ballot ballot,
+            @Nullable LogEntry entry,
+            List<Integer> lostNodeIds) {
         var phase = new Phase(base);
-        PaxosProtocol.callAcceptors(context, base, ballot, entry)
+        PaxosProtocol.callAcceptors(context, base, ballot, entry, lostNodeIds)
                 .forEach(call -> context.loop().requireSuccess(call.thenAccept(phase::recordResponse)));
         return phase.result;
     }

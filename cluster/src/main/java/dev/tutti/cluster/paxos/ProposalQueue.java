@@ -5,12 +5,16 @@ import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +63,19 @@ final class ProposalQueue {
         return waiting.isEmpty() && offered.isEmpty();
     }
 
+    /** Returns the members that waiting changes replace or remove. */
+    List<Integer> getLostNodeIds(ClusterMetadata base) {
+        return waiting.stream()
+                .flatMap(proposal -> switch (proposal.change) {
+                    case RingChange.RemoveNode(var nodeId) -> Stream.of(nodeId);
+                    case RingChange.Replace replacement ->
+                        Stream.ofNullable(base.getNodeByDiskId(replacement.replacedDiskId()))
+                                .map(NodeInfo::id);
+                    default -> Stream.<Integer>empty();
+                })
+                .toList();
+    }
+
     /**
      * Returns the entry to offer, or null if there is nothing to decide. A majority must just have confirmed that base
      * is the latest epoch, because changes are rejected against it.
@@ -69,10 +86,9 @@ final class ProposalQueue {
             return offeredEntry;
         }
         // A table's creation time and timestamp floor come from this node's clock.
-        offered.addAll(waiting.stream()
-                .filter(proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange))
-                .toList());
-        waiting.removeIf(proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange));
+        Predicate<Proposal> isReady = proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange);
+        offered.addAll(waiting.stream().filter(isReady).toList());
+        waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, downNodeIds);
         var changes = new ArrayList<MetadataChange>();

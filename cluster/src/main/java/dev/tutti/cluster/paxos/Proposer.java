@@ -10,6 +10,7 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Cancellable;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class Proposer {
     private static final double MIN_BACKOFF_INTERVALS = 0.02;
     private static final double MAX_BACKOFF_INTERVALS = 0.5;
+    /** A dead node that is not yet convicted must not hold a statement past the Java driver's 2 s timeout. */
+    private static final double BROADCAST_WAIT_INTERVALS = 1.5;
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
@@ -59,9 +62,12 @@ public final class Proposer {
         return result;
     }
 
-    /** Completes when the broadcast of the latest epoch that this node decided has ended. */
+    /** Completes when the broadcast of the latest epoch that this node decided has ended or is overdue. */
     public CompletableFuture<?> waitForBroadcast() {
-        return latestBroadcast;
+        return latestBroadcast.isDone()
+                ? latestBroadcast
+                : CompletableFuture.anyOf(
+                        latestBroadcast, context.loop().delay(context.toNanos(BROADCAST_WAIT_INTERVALS)));
     }
 
     /** Has its own timer, because a round can wait for a full disk indefinitely. */
@@ -104,7 +110,7 @@ public final class Proposer {
         }
         var ballot = new Ballot(++highestRound, context.loop().getRandom().nextLong());
         context.loop()
-                .requireSuccess(Phase.run(context, base, ballot, null)
+                .requireSuccess(Phase.run(context, base, ballot, null, queue.getLostNodeIds(base))
                         .thenCompose(prepared -> prepared.isGranted()
                                 ? runAcceptPhase(base, ballot, prepared.vote().entry())
                                 : recoverFromRefusal(base, prepared))
@@ -120,7 +126,7 @@ public final class Proposer {
         if (entry == null) {
             return queue.isEmpty() ? CompletableFuture.completedFuture(null) : backOff();
         }
-        return Phase.run(context, base, ballot, entry)
+        return Phase.run(context, base, ballot, entry, List.of())
                 .thenCompose(result -> result.isGranted() ? learnDecision(entry) : recoverFromRefusal(base, result));
     }
 
