@@ -1,5 +1,9 @@
 package dev.tutti.server;
 
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import dev.tutti.cluster.NodeStatus;
+
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.cql.CqlService;
@@ -22,9 +26,16 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Wires the modules that a request passes through, from the client's socket to the disk. */
-final class NodeStack implements AutoCloseable {
+public final class NodeStack implements AutoCloseable {
     /** The parts that exist once the node has joined its cluster. */
-    record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {}
+    public record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {
+private static final long CLOSE_TIMEOUT_SECONDS = 10;
+
+/** Blocks. The log holds every acknowledged write, so storage that does not close in time loses nothing. */
+public void closeStorage() {
+dataNode.close().orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).handle((_, _) -> null).join();
+}
+}
 
     private final Configuration configuration;
     private final Tls tls;
@@ -33,11 +44,11 @@ final class NodeStack implements AutoCloseable {
     private final InternodeNetwork network;
 
     /** @param failureListener told of an exception that stopped an event loop */
-    NodeStack(Configuration configuration, Consumer<Throwable> failureListener) {
+    public NodeStack(String threadNamePrefix, Configuration configuration, Consumer<Throwable> failureListener) {
         this.configuration = configuration;
         tls = new Tls(configuration.security());
         authenticator = new PasswordAuthenticator(configuration.security().credentialsDirectory());
-        threads = new NodeThreads(configuration.node().getEffectiveShardCount(), failureListener);
+        threads = new NodeThreads(threadNamePrefix, configuration.node().getEffectiveShardCount(), failureListener);
         network = new InternodeNetwork(configuration.node().listenAddress(), configuration.internode(), tls, threads);
     }
 
@@ -54,7 +65,7 @@ final class NodeStack implements AutoCloseable {
     }
 
     /** Opens the internode port, joins the cluster and recovers the data. */
-    CompletableFuture<Services> startServices(FileSystem fileSystem, Path dataDirectory) throws IOException {
+    public CompletableFuture<Services> startServices(FileSystem fileSystem, Path dataDirectory) throws IOException {
         network.listen();
         List<NettyEventLoop> shardLoops = threads.getShardLoops();
         var environment = new NodeEnvironment(
@@ -68,15 +79,11 @@ final class NodeStack implements AutoCloseable {
                 .thenApplyAsync(this::createServices, getControlLoop());
     }
 
-    ClientListener openClientPort(CqlService cql) throws IOException {
-        return new ClientListener(
-                Sockets.createAddress(
-                        configuration.node().listenAddress(),
-                        configuration.cql().clientPort()),
-                configuration.client(),
-                tls,
-                threads,
-                cql);
+    /** Opens the client port and tells the cluster. */
+public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
+var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
+services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
+return listener;
     }
 
     private Services createServices(DataNode dataNode) {

@@ -1,5 +1,10 @@
 package dev.tutti.server;
 
+import dev.tutti.server.warmup.WarmUp;
+import dev.tutti.server.runtime.Sockets;
+import java.util.List;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.runtime.FileSystem;
@@ -40,7 +45,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration STORAGE_CLOSE_TIMEOUT = Duration.ofSeconds(10);
+    
+/** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
+private static final long BUSY_OPERATION_COUNT = 200;
+
+private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
 
     /** The time for the peers to hear that this node stops, and to stop sending it requests. */
     private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
@@ -67,7 +76,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         this.configuration = configuration;
         this.fileSystem = fileSystem;
         this.dataDirectory = dataDirectory;
-        stack = new NodeStack(configuration, stopRequest::completeExceptionally);
+        stack = new NodeStack("tutti", configuration, stopRequest::completeExceptionally);
     }
 
     /**
@@ -222,7 +231,10 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 stopRequest.completeExceptionally(failure);
             }
         });
-        // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
+        if (configuration.node().warmUpTimeoutNanos() > 0 && isClusterBusy(services.dataNode())) {
+var _ = WarmUp.run(configuration, dataDirectory.getPath().resolve("warm-up"), () -> stopRequest.isDone() || state != NodeState.STARTING);
+}
+// A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
         openClientPort(services);
         while (!awaitStopRequest(RELOAD_INTERVAL)) {
@@ -232,12 +244,21 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    private synchronized void openClientPort(Services services) throws IOException {
+    private boolean isClusterBusy(DataNode dataNode) {
+ClusterMetadata metadata = dataNode.getCluster().getMetadata();
+return metadata.getNodes().size() > 1 && !metadata.getTables().isEmpty()
+&& waitUntil(TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
+}
+
+private static long countReplicaOperations(DataNode dataNode) {
+return dataNode.getStatus().completeOnTimeout(List.of(), TRAFFIC_CHECK_PERIOD.toNanos(), TimeUnit.NANOSECONDS).join().stream().mapToLong(shard -> shard.storage().writeCount() + shard.storage().readCount()).sum();
+}
+
+private synchronized void openClientPort(Services services) throws IOException {
         if (state != NodeState.STARTING || stopRequest.isDone()) {
             return;
         }
-        clientListener = stack.openClientPort(services.cql());
-        services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
+        clientListener = stack.openClientPort(services, Sockets.createAddress(configuration.node().listenAddress(), configuration.cql().clientPort()));
         state = NodeState.SERVING;
         LOGGER.info(
                 "Serving CQL on {} port {} after {} ms; shards={}, admin port {}",
@@ -258,14 +279,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private void leaveCluster() {
         Member current = member;
         if (current != null) {
-            DataNode dataNode = current.services().dataNode();
-            dataNode.getCluster().setLocalStatus(NodeStatus.DOWN);
+            current.services().dataNode().getCluster().setLocalStatus(NodeStatus.DOWN);
             LockSupport.parkNanos(DEPARTURE_DELAY.toNanos());
-            // The log holds every acknowledged write, so storage that does not close in time loses nothing.
-            dataNode.close()
-                    .orTimeout(STORAGE_CLOSE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                    .handle((_, _) -> null)
-                    .join();
+            current.services().closeStorage();
         }
     }
 

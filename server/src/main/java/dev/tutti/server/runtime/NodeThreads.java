@@ -27,17 +27,17 @@ public final class NodeThreads implements AutoCloseable {
     private final List<NettyEventLoop> allLoops = new ArrayList<>();
 
     /** @param failureListener told of an exception that stopped a loop; it must close these threads from elsewhere */
-    public NodeThreads(int shardCount, Consumer<Throwable> failureListener) {
-        Executor readPool = createPool("tutti-read-", READ_THREADS_PER_SHARD * shardCount, false);
-        Executor backgroundPool = createPool("tutti-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
+    public NodeThreads(String namePrefix, int shardCount, Consumer<Throwable> failureListener) {
+        Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
+        Executor backgroundPool = createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
         Function<String, NettyEventLoop> createLoop = name -> {
-            Executor logThread = createPool("log-" + name + "-", 1, false);
+            Executor logThread = createPool(namePrefix + "-log-" + name + "-", 1, false);
             Function<WorkClass, Executor> workers = workClass -> switch (workClass) {
                 case LOG -> logThread;
                 case READ -> readPool;
                 case BACKGROUND -> backgroundPool;
             };
-            return new NettyEventLoop("tutti-" + name, workers, failureListener);
+            return new NettyEventLoop(namePrefix + "-" + name, workers, failureListener);
         };
         controlLoop = createLoop.apply("control");
         shardLoops = IntStream.range(0, shardCount)

@@ -1,0 +1,124 @@
+package dev.tutti.server.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.Wire;
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking CQL client that sends requests in batches, shaped as drivers shape them. It is this small because the JIT
+ * compiler's time must go to the server's code. Not thread-safe.
+ */
+final class PipelinedClient implements Closeable {
+    private static final int RESPONSE_TIMEOUT_MILLIS = 3_000;
+    private static final int CONSISTENCY_QUORUM = 4;
+    private static final int VALUES_FLAG = 0x01;
+    private static final int SKIP_METADATA_FLAG = 0x02;
+    private static final int PAGE_SIZE_FLAG = 0x04;
+    private static final int TIMESTAMP_FLAG = 0x20;
+    private static final int PAGE_SIZE = 5_000;
+
+    private final Socket socket;
+    private final DataInputStream input;
+    private final ByteWriter output = new ByteWriter();
+    private final ByteWriter response = new ByteWriter();
+    private int pendingCount;
+
+    /** @param password the administrator's, or null if the server needs no login */
+    PipelinedClient(Socket socket, String userName, @Nullable String password) throws IOException {
+        this.socket = socket;
+        socket.setTcpNoDelay(true);
+        socket.setSoTimeout(RESPONSE_TIMEOUT_MILLIS);
+        input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 1 << 16));
+        int lengthOffset = beginFrame(Frame.STARTUP);
+        output.writeShort(1);
+        Wire.writeString(output, "CQL_VERSION");
+        Wire.writeString(output, "3.0.0");
+        var _ = exchange(lengthOffset);
+        if (password != null) {
+            lengthOffset = beginFrame(Frame.AUTH_RESPONSE);
+            Wire.writeBytes(output, ("\0" + userName + "\0" + password).getBytes(UTF_8));
+            var _ = exchange(lengthOffset);
+        }
+    }
+
+    void execute(String statement) throws IOException {
+        int lengthOffset = beginFrame(Frame.QUERY);
+        Wire.writeBytes(output, statement.getBytes(UTF_8));
+        output.writeShort(CONSISTENCY_QUORUM).writeByte(0);
+        var _ = exchange(lengthOffset);
+    }
+
+    /** Returns the statement's id. */
+    byte[] prepare(String statement) throws IOException {
+        int lengthOffset = beginFrame(Frame.PREPARE);
+        Wire.writeBytes(output, statement.getBytes(UTF_8));
+        ByteReader result = exchange(lengthOffset);
+        var _ = result.readInt();
+        return Wire.readShortBytes(result);
+    }
+
+    /** Adds an execution to the next batch. */
+    void addExecution(byte[] statementId, List<byte[]> values, boolean skipsMetadata, long timestampMicros) {
+        int lengthOffset = beginFrame(Frame.EXECUTE);
+        Wire.writeShortBytes(output, statementId);
+        output.writeShort(CONSISTENCY_QUORUM)
+                .writeByte(VALUES_FLAG | PAGE_SIZE_FLAG | TIMESTAMP_FLAG | (skipsMetadata ? SKIP_METADATA_FLAG : 0))
+                .writeShort(values.size());
+        values.forEach(value -> Wire.writeBytes(output, value));
+        output.writeInt(PAGE_SIZE).writeLong(timestampMicros);
+        Wire.endBytes(output, lengthOffset);
+    }
+
+    void sendBatch() throws IOException {
+        socket.getOutputStream().write(output.array(), 0, output.length());
+        output.clear();
+    }
+
+    /** Reads the responses to the batch, and returns how many of them are not errors. */
+    int receiveBatch() throws IOException {
+        int successCount = 0;
+        for (; pendingCount > 0; pendingCount--) {
+            response.clear().reserve(Frame.HEADER_LENGTH);
+            input.readFully(response.array(), 0, Frame.HEADER_LENGTH);
+            int length = Bytes.getInt(response.array(), Frame.LENGTH_OFFSET);
+            int offset = response.reserve(length);
+            input.readFully(response.array(), offset, length);
+            successCount += response.array()[Frame.OPCODE_OFFSET] == Frame.ERROR ? 0 : 1;
+        }
+        return successCount;
+    }
+
+    /** Returns the offset of the frame's length. */
+    private int beginFrame(int opcode) {
+        output.writeByte(Frame.VERSION).writeByte(0).writeShort(pendingCount++).writeByte(opcode);
+        return Wire.beginBytes(output);
+    }
+
+    /** Ends the batch's only frame, and returns the body of its response. */
+    private ByteReader exchange(int lengthOffset) throws IOException {
+        Wire.endBytes(output, lengthOffset);
+        sendBatch();
+        boolean isSuccess = receiveBatch() == 1;
+        var body = new ByteReader(response.array(), Frame.HEADER_LENGTH, response.length() - Frame.HEADER_LENGTH);
+        if (!isSuccess) {
+            throw new IOException("CQL error " + body.readInt() + ": " + Wire.readString(body));
+        }
+        return body;
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,145 @@
+package dev.tutti.server.warmup;
+
+import dev.tutti.server.NodeStack;
+import dev.tutti.server.config.Configuration;
+import dev.tutti.server.config.SecuritySettings;
+import dev.tutti.server.runtime.DiskFileSystem;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.security.ClusterCredentials;
+import dev.tutti.server.security.NodeCredentials.Account;
+import dev.tutti.server.security.PemFiles;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+import javax.net.SocketFactory;
+
+/**
+ * Three throwaway nodes in this process, on loopback addresses and ephemeral ports. They share nothing with the real
+ * node but its code, and use logins and TLS if it does.
+ */
+final class ScratchCluster implements AutoCloseable {
+    private static final List<String> ADDRESSES = List.of("127.255.255.1", "127.255.255.2", "127.255.255.3");
+
+    /** Small enough that flushes, compactions and cache misses occur within seconds. */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "seeds", ADDRESSES.getFirst(),
+            "cluster.range_count", "64",
+            "cluster.probe_interval", "300ms",
+            "hints.max_size", "1MiB",
+            "storage.memtable_size", "1MiB",
+            "storage.partition_cache_size", "2MiB",
+            "storage.index_cache_size", "1MiB",
+            "storage.log_segment_size", "1MiB");
+
+    private final Path directory;
+    private final Configuration realConfiguration;
+    private final ClusterCredentials credentials;
+    private final List<NodeStack> stacks = new ArrayList<>();
+    private final List<NodeStack.Services> services = new ArrayList<>();
+    private final List<PipelinedClient> clients = new ArrayList<>();
+
+    /** @param directory deleted now and on close */
+    ScratchCluster(Path directory, Configuration realConfiguration) throws IOException {
+        this.directory = directory;
+        this.realConfiguration = realConfiguration;
+        credentials = new ClusterCredentials(directory.resolve("credentials"));
+        deleteDirectory();
+    }
+
+    /** Starts the nodes, and returns a client of each. */
+    List<PipelinedClient> start(long timeoutNanos)
+            throws IOException, GeneralSecurityException, InterruptedException, ExecutionException, TimeoutException {
+        if (hasCredentials()) {
+            var _ = credentials.generate(ADDRESSES);
+        }
+        long deadlineNanos = System.nanoTime() + timeoutNanos;
+        int internodePort = findFreePort();
+        var startups = new ArrayList<CompletableFuture<NodeStack.Services>>();
+        for (String address : ADDRESSES) {
+            var failure = new CompletableFuture<NodeStack.Services>();
+            var stack = new NodeStack("warm-up", configureNode(address, internodePort), failure::completeExceptionally);
+            stacks.add(stack);
+            startups.add(stack.startServices(new DiskFileSystem(), directory.resolve(address))
+                    .applyToEither(failure, started -> started));
+            // A node that asks the seed before it has founded the cluster would wait for a retry.
+            var _ = startups.getFirst().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+        for (int i = 0; i < stacks.size(); i++) {
+            services.add(startups.get(i).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+            int port = stacks.get(i)
+                    .openClientPort(services.get(i), Sockets.createAddress(ADDRESSES.get(i), 0))
+                    .getAddress()
+                    .getPort();
+            clients.add(connect(ADDRESSES.get(i), port));
+        }
+        return clients;
+    }
+
+    private Configuration configureNode(String address, int internodePort) {
+        SecuritySettings security = realConfiguration.security();
+        var values = new HashMap<>(SETTINGS);
+        values.put("listen_address", address);
+        values.put("rack", address);
+        values.put("shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
+        values.put("internode.port", Integer.toString(internodePort));
+        values.put("security.client_tls", Boolean.toString(security.clientTls()));
+        values.put("security.internode_tls", Boolean.toString(security.internodeTls()));
+        if (hasCredentials()) {
+            values.put(
+                    "security.credentials_directory",
+                    credentials.getNode(address).directory().toString());
+        }
+        return Configuration.load(null, values);
+    }
+
+    private PipelinedClient connect(String address, int port) throws IOException {
+        SocketFactory sockets = hasCredentials() && realConfiguration.security().clientTls()
+                ? PemFiles.createClientContext(credentials.getCaFile()).getSocketFactory()
+                : SocketFactory.getDefault();
+        String password = hasCredentials() ? Files.readString(credentials.getPasswordFile(Account.ADMIN)) : null;
+        return new PipelinedClient(sockets.createSocket(address, port), Account.ADMIN.getUserName(), password);
+    }
+
+    private boolean hasCredentials() {
+        return realConfiguration.security().credentialsDirectory() != null;
+    }
+
+    private static int findFreePort() throws IOException {
+        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(ADDRESSES.getFirst()))) {
+            return socket.getLocalPort();
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (PipelinedClient client : clients) {
+            client.close();
+        }
+        services.forEach(NodeStack.Services::closeStorage);
+        stacks.forEach(NodeStack::close);
+        deleteDirectory();
+    }
+
+    private void deleteDirectory() throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}

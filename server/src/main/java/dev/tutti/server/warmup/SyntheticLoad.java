@@ -1,0 +1,128 @@
+package dev.tutti.server.warmup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.core.bytes.ByteWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+
+/**
+ * A mix of the common statement kinds and column types, on skewed keys. Its purpose is coverage: a branch that it never
+ * takes is left out of the compiled code, which is discarded when a client's request first needs that branch.
+ */
+final class SyntheticLoad {
+    private static final int PARTITION_COUNT = 4_096;
+    private static final int ROWS_PER_PARTITION = 64;
+    private static final int MAX_BATCH_SIZE = 48;
+    private static final int MAX_TEXT_LENGTH = 160;
+
+    private static final List<String> SCHEMA = List.of(
+            "CREATE KEYSPACE scratch WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 3}",
+            "CREATE TABLE scratch.a (k bigint, c bigint, n int, t text, d timestamp, PRIMARY KEY (k, c))",
+            "CREATE TABLE scratch.b (k uuid, c int, n bigint, t text, d blob, PRIMARY KEY (k, c))",
+            "CREATE TABLE scratch.c (k text, c text, n double, t uuid, d bigint, PRIMARY KEY (k, c))"
+                    + " WITH CLUSTERING ORDER BY (c DESC)");
+
+    private enum Encoding {
+        INT,
+        LONG,
+        UUID,
+        TEXT
+    }
+
+    /** @param encodings of the columns in {@link #COLUMN_NAMES} */
+    private record Table(String name, List<Encoding> encodings) {}
+
+    private static final String COLUMN_NAMES = "kcntd";
+    private static final List<Table> TABLES = List.of(
+            new Table("a", List.of(Encoding.LONG, Encoding.LONG, Encoding.INT, Encoding.TEXT, Encoding.LONG)),
+            new Table("b", List.of(Encoding.UUID, Encoding.INT, Encoding.LONG, Encoding.TEXT, Encoding.TEXT)),
+            new Table("c", List.of(Encoding.TEXT, Encoding.TEXT, Encoding.LONG, Encoding.UUID, Encoding.LONG)));
+
+    /** @param boundColumns one letter of {@link #COLUMN_NAMES} per marker */
+    private record Template(String text, String boundColumns, int weight) {}
+
+    private static final List<Template> TEMPLATES = List.of(
+            new Template("INSERT INTO %s (k, c, n, t, d) VALUES (?, ?, ?, ?, ?)", "kcntd", 3),
+            new Template("INSERT INTO %s (k, c, d) VALUES (?, ?, ?) USING TTL 600", "kcd", 1),
+            new Template("UPDATE %s SET n = ?, t = ? WHERE k = ? AND c = ?", "ntkc", 3),
+            new Template("DELETE FROM %s WHERE k = ? AND c = ?", "kc", 1),
+            new Template("SELECT n, t FROM %s WHERE k = ? AND c = ?", "kc", 5),
+            new Template("SELECT * FROM %s WHERE k = ? AND c = ?", "kc", 3),
+            new Template("SELECT c, n, t, d FROM %s WHERE k = ? LIMIT 20", "k", 2),
+            new Template("SELECT c, d FROM %s WHERE k = ?", "k", 1),
+            new Template("SELECT * FROM %s WHERE k = ? AND c >= ? ORDER BY c DESC LIMIT 5", "kc", 1));
+
+    private record Statement(byte[] id, Table table, Template template) {}
+
+    private final List<PipelinedClient> clients;
+    private final List<Statement> weightedStatements = new ArrayList<>();
+    private final SplittableRandom random = new SplittableRandom();
+    private long timestampMicros;
+
+    /** Creates the schema and prepares the statements. */
+    SyntheticLoad(List<PipelinedClient> clients) throws IOException {
+        this.clients = clients;
+        for (String definition : SCHEMA) {
+            clients.getFirst().execute(definition);
+        }
+        for (Table table : TABLES) {
+            for (Template template : TEMPLATES) {
+                byte[] id = {};
+                for (PipelinedClient client : clients) {
+                    id = client.prepare(template.text().formatted("scratch." + table.name()));
+                }
+                for (int i = 0; i < template.weight(); i++) {
+                    weightedStatements.add(new Statement(id, table, template));
+                }
+            }
+        }
+    }
+
+    /** Sends one batch through every client, and returns the number of requests that succeeded. */
+    int runBatches() throws IOException {
+        timestampMicros = Math.max(timestampMicros, System.currentTimeMillis() * 1_000);
+        int batchSize = 1 + drawSkewed(MAX_BATCH_SIZE);
+        for (PipelinedClient client : clients) {
+            for (int i = 0; i < batchSize; i++) {
+                addRequest(client);
+            }
+            client.sendBatch();
+        }
+        int successCount = 0;
+        for (PipelinedClient client : clients) {
+            successCount += client.receiveBatch();
+        }
+        return successCount;
+    }
+
+    private void addRequest(PipelinedClient client) {
+        Statement statement = weightedStatements.get(random.nextInt(weightedStatements.size()));
+        String boundColumns = statement.template().boundColumns();
+        var values = new ArrayList<byte[]>(boundColumns.length());
+        for (int i = 0; i < boundColumns.length(); i++) {
+            int columnIndex = COLUMN_NAMES.indexOf(boundColumns.charAt(i));
+            int number = columnIndex == 0 ? drawSkewed(PARTITION_COUNT) : drawSkewed(ROWS_PER_PARTITION);
+            values.add(encodeValue(statement.table().encodings().get(columnIndex), number));
+        }
+        client.addExecution(statement.id(), values, random.nextInt(8) > 0, ++timestampMicros);
+    }
+
+    /** Returns a number below limit, each power of two about as likely as the next. */
+    private int drawSkewed(int limit) {
+        return (int) Math.pow(limit, random.nextDouble()) - 1;
+    }
+
+    private static byte[] encodeValue(Encoding encoding, int number) {
+        var value = new ByteWriter(2 * Long.BYTES);
+        return switch (encoding) {
+            case INT -> value.writeInt(number).toByteArray();
+            case LONG -> value.writeLong(number).toByteArray();
+            case UUID -> value.writeLong(0x4000).writeLong(number).toByteArray();
+            case TEXT -> (number + "x".repeat(number * 3 % MAX_TEXT_LENGTH)).getBytes(UTF_8);
+        };
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tutti.server.warmup;
+
+import dev.tutti.server.config.Configuration;
+import java.io.IOException;
+import java.lang.management.CompilationMXBean;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JIT compiler compile the request path before clients arrive, by running a {@link SyntheticLoad} on a {@link
+ * ScratchCluster}. See journal/warm-up.md.
+ */
+public final class WarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+
+    /** The load ends early after a period of this length in which the compiler was mostly idle. */
+    private static final long CHECK_PERIOD_MILLIS = 1_000;
+
+    private static final long MAX_IDLE_COMPILATION_MILLIS = CHECK_PERIOD_MILLIS / 5;
+
+    /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
+    private static final long MIN_REQUEST_COUNT = 50_000;
+
+    private WarmUp() {}
+
+    /**
+     * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
+     *
+     * @return the number of synthetic requests that succeeded
+     */
+    public static long run(Configuration configuration, Path scratchDirectory, BooleanSupplier isCancelled) {
+        long startNanos = System.nanoTime();
+        long timeoutNanos = configuration.node().warmUpTimeoutNanos();
+        LOGGER.info("Warming up on a scratch cluster before opening the client port");
+        try (var cluster = new ScratchCluster(scratchDirectory, configuration)) {
+            var load = new SyntheticLoad(cluster.start(timeoutNanos));
+            long setupMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+            long requestCount =
+                    runLoad(load, () -> isCancelled.getAsBoolean() || System.nanoTime() - startNanos > timeoutNanos);
+            LOGGER.info("Warmed up with {} requests, after {} ms of setup", requestCount, setupMillis);
+            return requestCount;
+        } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException e) {
+            LOGGER.warn("The warm-up failed, so the first requests will be slow: {}", e.toString());
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return 0;
+    }
+
+    private static long runLoad(SyntheticLoad load, BooleanSupplier isOver) throws IOException {
+        CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+        long requestCount = 0;
+        while (compiler != null && !isOver.getAsBoolean()) {
+            long previousCompilationMillis = compiler.getTotalCompilationTime();
+            long checkNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CHECK_PERIOD_MILLIS);
+            while (System.nanoTime() - checkNanos < 0 && !isOver.getAsBoolean()) {
+                requestCount += load.runBatches();
+            }
+            if (requestCount >= MIN_REQUEST_COUNT
+                    && compiler.getTotalCompilationTime() - previousCompilationMillis < MAX_IDLE_COMPILATION_MILLIS) {
+                break;
+            }
+        }
+        return requestCount;
+    }
+}
