@@ -1,9 +1,6 @@
 package dev.tutti.server;
 
-import java.net.InetSocketAddress;
-import java.util.concurrent.TimeUnit;
 import dev.tutti.cluster.NodeStatus;
-
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.cql.CqlService;
@@ -15,13 +12,14 @@ import dev.tutti.server.internode.InternodeNetwork;
 import dev.tutti.server.monitoring.RequestMonitor;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
-import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.PasswordAuthenticator;
 import dev.tutti.server.security.Tls;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -29,13 +27,16 @@ import java.util.stream.IntStream;
 public final class NodeStack implements AutoCloseable {
     /** The parts that exist once the node has joined its cluster. */
     public record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {
-private static final long CLOSE_TIMEOUT_SECONDS = 10;
+        private static final long CLOSE_TIMEOUT_SECONDS = 10;
 
-/** Blocks. The log holds every acknowledged write, so storage that does not close in time loses nothing. */
-public void closeStorage() {
-dataNode.close().orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).handle((_, _) -> null).join();
-}
-}
+        /** Blocks. The log holds every acknowledged write, so storage that does not close in time loses nothing. */
+        public void closeStorage() {
+            dataNode.close()
+                    .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                    .handle((_, _) -> null)
+                    .join();
+        }
+    }
 
     private final Configuration configuration;
     private final Tls tls;
@@ -80,10 +81,10 @@ dataNode.close().orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS).handle((_, _
     }
 
     /** Opens the client port and tells the cluster. */
-public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
-var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
-services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
-return listener;
+    public ClientListener openClientPort(Services services, InetSocketAddress address) throws IOException {
+        var listener = new ClientListener(address, configuration.client(), tls, threads, services.cql());
+        services.dataNode().getCluster().setLocalStatus(NodeStatus.SERVING);
+        return listener;
     }
 
     private Services createServices(DataNode dataNode) {

@@ -1,12 +1,8 @@
 package dev.tutti.server;
 
-import dev.tutti.server.warmup.WarmUp;
-import dev.tutti.server.runtime.Sockets;
-import java.util.List;
-import dev.tutti.cluster.metadata.ClusterMetadata;
-
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
@@ -20,9 +16,12 @@ import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,11 +44,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
-    
-/** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
-private static final long BUSY_OPERATION_COUNT = 200;
 
-private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
+    /** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
+    private static final long BUSY_OPERATION_COUNT = 200;
+
+    private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
 
     /** The time for the peers to hear that this node stops, and to stop sending it requests. */
     private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
@@ -232,9 +231,12 @@ private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
             }
         });
         if (configuration.node().warmUpTimeoutNanos() > 0 && isClusterBusy(services.dataNode())) {
-var _ = WarmUp.run(configuration, dataDirectory.getPath().resolve("warm-up"), () -> stopRequest.isDone() || state != NodeState.STARTING);
-}
-// A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
+            var _ = WarmUp.run(
+                    configuration,
+                    dataDirectory.getPath().resolve("warm-up"),
+                    () -> stopRequest.isDone() || state != NodeState.STARTING);
+        }
+        // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
         openClientPort(services);
         while (!awaitStopRequest(RELOAD_INTERVAL)) {
@@ -245,20 +247,32 @@ var _ = WarmUp.run(configuration, dataDirectory.getPath().resolve("warm-up"), ()
     }
 
     private boolean isClusterBusy(DataNode dataNode) {
-ClusterMetadata metadata = dataNode.getCluster().getMetadata();
-return metadata.getNodes().size() > 1 && !metadata.getTables().isEmpty()
-&& waitUntil(TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
-}
+        ClusterMetadata metadata = dataNode.getCluster().getMetadata();
+        return metadata.getNodes().size() > 1
+                && !metadata.getTables().isEmpty()
+                && waitUntil(TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
+    }
 
-private static long countReplicaOperations(DataNode dataNode) {
-return dataNode.getStatus().completeOnTimeout(List.of(), TRAFFIC_CHECK_PERIOD.toNanos(), TimeUnit.NANOSECONDS).join().stream().mapToLong(shard -> shard.storage().writeCount() + shard.storage().readCount()).sum();
-}
+    private static long countReplicaOperations(DataNode dataNode) {
+        return dataNode
+                .getStatus()
+                .completeOnTimeout(List.of(), TRAFFIC_CHECK_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                .join()
+                .stream()
+                .mapToLong(
+                        shard -> shard.storage().writeCount() + shard.storage().readCount())
+                .sum();
+    }
 
-private synchronized void openClientPort(Services services) throws IOException {
+    private synchronized void openClientPort(Services services) throws IOException {
         if (state != NodeState.STARTING || stopRequest.isDone()) {
             return;
         }
-        clientListener = stack.openClientPort(services, Sockets.createAddress(configuration.node().listenAddress(), configuration.cql().clientPort()));
+        clientListener = stack.openClientPort(
+                services,
+                Sockets.createAddress(
+                        configuration.node().listenAddress(),
+                        configuration.cql().clientPort()));
         state = NodeState.SERVING;
         LOGGER.info(
                 "Serving CQL on {} port {} after {} ms; shards={}, admin port {}",

@@ -29,7 +29,8 @@ public final class NodeThreads implements AutoCloseable {
     /** @param failureListener told of an exception that stopped a loop; it must close these threads from elsewhere */
     public NodeThreads(String namePrefix, int shardCount, Consumer<Throwable> failureListener) {
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
-        Executor backgroundPool = createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
+        Executor backgroundPool =
+                createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
         Function<String, NettyEventLoop> createLoop = name -> {
             Executor logThread = createPool(namePrefix + "-log-" + name + "-", 1, false);
             Function<WorkClass, Executor> workers = workClass -> switch (workClass) {

@@ -93,7 +93,8 @@ final class ScratchCluster implements AutoCloseable {
         var values = new HashMap<>(SETTINGS);
         values.put("listen_address", address);
         values.put("rack", address);
-        values.put("shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
+        values.put(
+                "shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
         values.put("internode.port", Integer.toString(internodePort));
         values.put("security.client_tls", Boolean.toString(security.clientTls()));
         values.put("security.internode_tls", Boolean.toString(security.internodeTls()));
