@@ -15,11 +15,20 @@ public interface Convergence {
     /** Starts rounds. The future completes once the disk has been checked against the reachable witnesses. */
     CompletableFuture<Void> start();
 
+    /**
+     * Completes once every range answers reads, or else after the few seconds in which reachable peers confirm a
+     * restarted replica without a backlog. A node waits for this before it opens its client port.
+     */
+    CompletableFuture<Void> waitUntilReadable();
+
     /** Adopts the shard's current metadata. Call it in the task that publishes the metadata to the request path. */
     void onMetadataChanged();
 
     /** Returns the stamp at or below which the replica must refuse live writes and hints. It never decreases. */
     long getSeal();
+
+    /** Returns the timestamp at or below which writes must be refused, since an earlier grace period purged it. */
+    long getTimestampFloor(int tableId);
 
     /**
      * Records a live write or hint, in the task that checked it against {@link #getSeal} and handed it to storage.
@@ -63,7 +72,7 @@ public interface Convergence {
 
     /**
      * Lets ranges that only lack confirmation by peers after a restart answer reads. If the disk was rolled back,
-     * reads may then miss acknowledged writes.
+     * reads may then miss acknowledged writes. It also ends a rebuild to which no peer can contribute any more.
      *
      * @return the number of ranges that became readable
      */

@@ -7,86 +7,262 @@ import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.convergence.RangeReplica.Phase;
+import dev.tutti.replication.convergence.RangeReplica.Step;
+import dev.tutti.replication.convergence.RoundRunner.Pace;
+import dev.tutti.replication.transfer.TransferContext;
+import dev.tutti.replication.transfer.TransferCounters;
+import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Placeholder without anti-entropy, so that the other modules can be run together. Repairs fail. */
+/**
+ * Wires one shard's anti-entropy together and drives it. Each tick seals, persists and starts the rounds that are due;
+ * each finished round or transfer advances whatever waited for it. See docs/convergence.md.
+ */
 public final class ConvergenceService implements Convergence {
+    private final ConvergenceContext context;
+    private final StateStore store;
+    private final ReplicaTable table;
+    private final BootHistory bootHistory;
+    private final PurgeRules purgeRules;
+    private final Sealer sealer;
+    private final FillProgress fillProgress = new FillProgress();
+    private final RoundRunner rounds;
+    private final PullScheduler pulls;
+    private final PartitionRepairer partitionRepairer;
+    private final Discarder discarder;
+    private final ReadinessTracker readiness;
+    private final Auditor auditor;
+    private final ProgressWaiters waiters;
+
+    private boolean isStarted;
+    private boolean isAdvanceScheduled;
+    private boolean isCaughtUp = true;
+    private long lastAdmittedStamp;
+
+    /** @param metadataView returns the epoch that the shard's request path uses */
     public ConvergenceService(
             ConvergenceSettings settings,
             EventLoop loop,
             Rpc rpc,
             StorageEngine storage,
             ClusterService cluster,
-            Supplier<ClusterMetadata> metadata,
-            BackgroundScheduler scheduler) {}
+            Supplier<ClusterMetadata> metadataView,
+            BackgroundScheduler scheduler) {
+        int rangeCount = metadataView.get().getRangeCount();
+        var transfer = new TransferContext(
+                settings.transfer(), loop, rpc, storage, scheduler, rangeCount, new TransferCounters());
+        var sealClock = new SealClock(loop.getClock(), cluster::isClockTrusted, settings.getMaxClockOffsetMicros());
+        context = new ConvergenceContext(settings, transfer, cluster, metadataView, sealClock);
+        store = new StateStore(storage);
+        table = new ReplicaTable(context);
+        bootHistory = store.loadBootHistory().startBoot(loop.getRandom().nextLong(), storage.getRecoveredPosition());
+        StateStore.SealState sealState = store.loadSeal();
+        purgeRules = new PurgeRules(context, table, sealState.timestampFloors());
+        sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
+        rounds = new RoundRunner(context, table, store, sealer, bootHistory, this::scheduleAdvance);
+        pulls = new PullScheduler(context, table, sealer, purgeRules, fillProgress, this::scheduleAdvance);
+        partitionRepairer = new PartitionRepairer(context, table);
+        discarder = new Discarder(context, table, store, sealer, this::scheduleAdvance);
+        readiness = new ReadinessTracker(context, table, store);
+        auditor = new Auditor(context, table);
+        waiters = new ProgressWaiters(context, table);
+        table.update(sealer.getDurableSeal(), store::restoreKeyspace);
+        store.restoreWitnesses(table);
+        readiness.onMetadataChanged();
+    }
 
     @Override
     public CompletableFuture<Void> start() {
-        return CompletableFuture.completedFuture(null);
+        StorageEngine storage = context.storage();
+        storage.setRetentionPolicySource(purgeRules::createRetentionPolicy);
+        storage.setDamageListener(damage -> context.loop().requireSuccess(discarder.handleDamage(damage)));
+        DamageReport damage = storage.getDamage();
+        // Acknowledging damage may wait for disk space, and nothing below depends on it.
+        context.loop().requireSuccess(damage == null ? store.save(table) : discarder.handleDamage(damage));
+        return store.saveBootHistory(bootHistory)
+                .thenCompose(_ -> {
+                    new RoundResponder(context, table, sealer, purgeRules, bootHistory).start(this::requestRound);
+                    new PullResponder(context, table, sealer, purgeRules, this::scheduleAdvance).start();
+                    partitionRepairer.start();
+                    return rounds.runAllRounds();
+                })
+                .thenCompose(_ -> sealAndPersist())
+                .thenRun(() -> {
+                    isStarted = true;
+                    finishTick();
+                });
     }
 
     @Override
-    public void onMetadataChanged() {}
+    public CompletableFuture<Void> waitUntilReadable() {
+        CompletableFuture<Void> result = waiters.waitUntilReadable();
+        scheduleAdvance();
+        return result;
+    }
+
+    @Override
+    public void onMetadataChanged() {
+        purgeRules.onMetadataChanged();
+        if (table.update(sealer.getDurableSeal(), store::restoreKeyspace)) {
+            // The log must record a range before the first write to it, or a restart could overlook its data.
+            context.loop().requireSuccess(store.save(table));
+        }
+        readiness.onMetadataChanged();
+        scheduleAdvance();
+    }
 
     @Override
     public long getSeal() {
-        return NO_WATERMARK;
+        return sealer.getSeal();
     }
 
     @Override
-    public void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash) {}
+    public long getTimestampFloor(int tableId) {
+        return purgeRules.getTimestampFloor(tableId);
+    }
 
     @Override
-    public void recordLostWrite(int keyspaceId, int range, long stamp) {}
+    public void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        RangeReplica replica = keyspace == null ? null : keyspace.getReplica(range);
+        if (keyspace == null || replica == null) {
+            return;
+        }
+        keyspace.sums.add(keyspace.getSlot(range), stamp, hash);
+        lastAdmittedStamp = stamp;
+        if (replica.step == Step.DISCARD) {
+            replica.minStoredStamp = Math.min(replica.minStoredStamp, stamp);
+        }
+    }
+
+    @Override
+    public void recordLostWrite(int keyspaceId, int range, long stamp) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        if (replica != null) {
+            replica.invalidatePeerProgress(context.getRandom());
+        }
+    }
 
     @Override
     public boolean canAcknowledgeWrites(int keyspaceId, int range) {
-        return true;
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return isStarted && replica != null && replica.phase != Phase.REBUILDING;
     }
 
     @Override
     public ReadReadiness getReadReadiness(int keyspaceId, int range) {
-        return ReadReadiness.READY;
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica == null ? ReadReadiness.NOT_READY : replica.getReadReadiness();
     }
 
     @Override
     public long getRangeWatermark(int keyspaceId, int range) {
-        return NO_WATERMARK;
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica == null ? NO_WATERMARK : replica.durableWatermark;
     }
 
     @Override
     public CompletableFuture<Void> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key) {
-        return repairNow(false);
+        return partitionRepairer.repairPartition(target, source, keyspaceId, key);
     }
 
     @Override
     public CompletableFuture<Void> repairNow(boolean isFull) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException("repair is not built yet"));
+        CompletableFuture<Void> repaired = waiters.waitUntilRepaired();
+        scheduleAdvance();
+        return isFull ? repaired.thenCompose(_ -> auditor.auditAll()) : repaired;
     }
 
     @Override
     public int overrideReadReadiness() {
-        return 0;
+        return readiness.overrideReadiness();
     }
 
     @Override
     public boolean isCaughtUp() {
-        return true;
+        return isCaughtUp;
     }
 
     @Override
     public ConvergenceStatus getStatus() {
-        return new ConvergenceStatus(
-                0,
-                0,
-                0,
-                true,
-                List.of(),
-                List.of(),
-                List.of(),
-                new ConvergenceStatus.Counters(0, 0, 0, 0, 0, 0, 0, 0, 0, 0));
+        TransferCounters transfer = context.transfer().counters();
+        var counters = new ConvergenceStatus.Counters(
+                rounds.getRoundCount(),
+                pulls.getPulledRangeCount(),
+                transfer.getScannedBytes(),
+                transfer.getSentRowBytes(),
+                transfer.getSentDigestBytes(),
+                transfer.getReceivedRowCount(),
+                partitionRepairer.getRepairCount(),
+                readiness.getRebuiltRangeCount(),
+                auditor.getAuditedRangeCount(),
+                auditor.getReceivedRowCount());
+        return new StatusReporter(context, table, sealer, fillProgress).createStatus(isCaughtUp, counters);
+    }
+
+    private void requestRound(Peer peer) {
+        peer.isRoundRequested = true;
+        scheduleAdvance();
+    }
+
+    private void runTick() {
+        context.loop().requireSuccess(sealAndPersist().thenRun(this::finishTick));
+    }
+
+    private CompletableFuture<Void> sealAndPersist() {
+        rounds.updateSealClock();
+        table.getReplicas().forEach(replica -> replica.advanceWatermarks(sealer.getDurableSeal()));
+        return CompletableFuture.allOf(sealer.advance(), store.save(table));
+    }
+
+    private void finishTick() {
+        context.loop().schedule(context.settings().getTickNanos(), this::runTick);
+        rounds.startDueRounds(choosePace());
+        advance();
+        readiness.reportFills();
+        fillProgress.update(table, context.getNowNanos());
+        if (context.settings().enabled()) {
+            auditor.startStepIfDue();
+        }
+    }
+
+    private Pace choosePace() {
+        long lagStamp = sealer.getLagStamp();
+        boolean isWaiting = waiters.isRepairRequested() || readiness.hasFillTasks();
+        isCaughtUp = true;
+        for (RangeReplica replica : table.getReplicas()) {
+            boolean isLagging = replica.durableWatermark < lagStamp;
+            if (isLagging || !replica.isSettled()) {
+                isWaiting |= replica.links.stream().allMatch(link -> link.peer.isReachable) || !replica.isSettled();
+                isCaughtUp &= !replica.lagsBehindAllPeers(lagStamp)
+                        || replica.links.stream().noneMatch(link -> link.peer.isReachable);
+            }
+        }
+        if (isWaiting) {
+            return Pace.URGENT;
+        }
+        return lastAdmittedStamp >= lagStamp ? Pace.ACTIVE : Pace.IDLE;
+    }
+
+    /** Coalesces the reactions to the events of one batch. */
+    private void scheduleAdvance() {
+        if (isStarted && !isAdvanceScheduled) {
+            isAdvanceScheduled = true;
+            context.loop().execute(() -> {
+                isAdvanceScheduled = false;
+                advance();
+            });
+        }
+    }
+
+    private void advance() {
+        rounds.startRequestedRounds();
+        discarder.startDiscards();
+        pulls.startPulls(context.settings().enabled() || waiters.isRepairRequested());
+        readiness.promoteReplicas();
+        waiters.completeWaiters();
     }
 }

@@ -1,6 +1,103 @@
 package dev.tutti.replication.convergence;
 
-/** The settings of anti-entropy. */
-public record ConvergenceSettings(boolean enabled) {
-    public static final ConvergenceSettings DEFAULT = new ConvergenceSettings(true);
+import dev.tutti.replication.transfer.TransferSettings;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The settings of anti-entropy. All nodes of a cluster should use the same tickInterval.
+ *
+ * @param enabled if false, rows are pulled only for ranges that are not ready, for moves, for reads and on command
+ * @param tickInterval the period of seals, and the span of stamps that share a sum. Rounds with a peer run every tick
+ *     while a range waits for them, every second tick under writes, and every eighth tick otherwise.
+ * @param sealMargin how far the seal trails the clock, and so the longest that a write or hint may be in flight
+ * @param maxClockOffset how far a write's stamp may be ahead of a replica's clock
+ * @param auditPeriod the time in which the audit compares all data once
+ */
+public record ConvergenceSettings(
+        boolean enabled,
+        Duration tickInterval,
+        Duration sealMargin,
+        Duration maxClockOffset,
+        Duration auditPeriod,
+        TransferSettings transfer) {
+    public static final ConvergenceSettings DEFAULT = new ConvergenceSettings(
+            true,
+            Duration.ofMillis(500),
+            Duration.ofSeconds(2),
+            Duration.ofSeconds(1),
+            Duration.ofDays(1),
+            TransferSettings.DEFAULT);
+
+    private static final int ROUND_TIMEOUT_TICKS = 4;
+    private static final int LAG_TICKS = 20;
+    private static final int PEER_PULL_TIMEOUT_TICKS = 6;
+    private static final int CONFIRMATION_TICKS = 6;
+
+    public ConvergenceSettings {
+        if (tickInterval.toMillis() < 1 || !auditPeriod.isPositive() || sealMargin.compareTo(maxClockOffset) <= 0) {
+            throw new IllegalArgumentException("tickInterval=" + tickInterval + " must be at least 1 ms, auditPeriod="
+                    + auditPeriod + " positive, and sealMargin=" + sealMargin + " above maxClockOffset="
+                    + maxClockOffset);
+        }
+    }
+
+    /**
+     * Returns short periods and small pages, for simulation. The audit does not run by itself in simulated times, so
+     * that it cannot hide a faulty round.
+     */
+    public static ConvergenceSettings createTiny(Duration maxClockOffset) {
+        return new ConvergenceSettings(
+                true,
+                Duration.ofMillis(100),
+                maxClockOffset.multipliedBy(2),
+                maxClockOffset,
+                Duration.ofDays(365),
+                TransferSettings.TINY);
+    }
+
+    public ConvergenceSettings withEnabled(boolean newIsEnabled) {
+        return new ConvergenceSettings(newIsEnabled, tickInterval, sealMargin, maxClockOffset, auditPeriod, transfer);
+    }
+
+    /** Returns these settings with a seal margin that exceeds the offset by as much as before. */
+    public ConvergenceSettings withMaxClockOffset(Duration newOffset) {
+        Duration newMargin = sealMargin.minus(maxClockOffset).plus(newOffset);
+        return new ConvergenceSettings(enabled, tickInterval, newMargin, newOffset, auditPeriod, transfer);
+    }
+
+    long getTickNanos() {
+        return tickInterval.toNanos();
+    }
+
+    long getTickMicros() {
+        return TimeUnit.MICROSECONDS.convert(tickInterval);
+    }
+
+    long getSealMarginMicros() {
+        return TimeUnit.MICROSECONDS.convert(sealMargin);
+    }
+
+    long getMaxClockOffsetMicros() {
+        return TimeUnit.MICROSECONDS.convert(maxClockOffset);
+    }
+
+    long getRoundTimeoutNanos() {
+        return ROUND_TIMEOUT_TICKS * getTickNanos();
+    }
+
+    /** Returns how long a replica that was away waits for its peers to pull from it before it pulls its backlog. */
+    long getPeerPullTimeoutNanos() {
+        return PEER_PULL_TIMEOUT_TICKS * getTickNanos();
+    }
+
+    /** Returns the time in which reachable peers confirm a restarted replica that has no backlog. */
+    long getConfirmationTimeoutNanos() {
+        return sealMargin.plus(maxClockOffset).toNanos() + CONFIRMATION_TICKS * getTickNanos();
+    }
+
+    /** Returns how far behind the seal a pair's progress must be to count as a backlog. */
+    long getLagThresholdMicros() {
+        return LAG_TICKS * getTickMicros();
+    }
 }

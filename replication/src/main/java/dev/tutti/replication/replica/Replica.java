@@ -42,7 +42,8 @@ public final class Replica {
             responder.respond(ReplicaStatus.CLOCK_AHEAD, 0);
         } else if (times.minStamp() <= convergence.getSeal()) {
             responder.respond(ReplicaStatus.SEALED, convergence.getSeal());
-        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxStamp())) {
+        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxStamp())
+                || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
         } else {
             admit(new AdmittedWrite(table.keyspaceId(), range, times, shard.getMonotonicNanos(), responder), mutation);

@@ -1,0 +1,46 @@
+package dev.tutti.replication.convergence;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The ranges of one keyspace that a shard replicates. Confined to the shard's event loop. */
+final class KeyspaceReplicas {
+    final int keyspaceId;
+    final WriteSums sums;
+    /** Ranges that have moved away and whose data has yet to be discarded. Persisted. */
+    final BitSet obsoleteRanges = new BitSet();
+
+    private final int shardCount;
+    private final @Nullable RangeReplica[] replicasByRange;
+    private List<RangeReplica> replicas = List.of();
+
+    KeyspaceReplicas(int keyspaceId, int rangeCount, int shardCount, long bucketMicros, long seal) {
+        this.keyspaceId = keyspaceId;
+        this.shardCount = shardCount;
+        replicasByRange = new RangeReplica[rangeCount];
+        sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, seal);
+    }
+
+    /** Returns the range's index among those that belong to this shard. */
+    int getSlot(int range) {
+        return range / shardCount;
+    }
+
+    @Nullable
+    RangeReplica getReplica(int range) {
+        return range >= 0 && range < replicasByRange.length ? replicasByRange[range] : null;
+    }
+
+    /** Returns the replicas in ascending order. The list is never modified. */
+    List<RangeReplica> getReplicas() {
+        return replicas;
+    }
+
+    void setReplicas(List<RangeReplica> newReplicas) {
+        replicas.forEach(replica -> replicasByRange[replica.range] = null);
+        replicas = new ArrayList<>(newReplicas);
+        replicas.forEach(replica -> replicasByRange[replica.range] = replica);
+    }
+}

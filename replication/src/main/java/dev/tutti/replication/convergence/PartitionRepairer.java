@@ -1,0 +1,92 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.convergence.PullProtocol.PartitionRepairRequest;
+import dev.tutti.replication.convergence.RangeReplica.Step;
+import dev.tutti.replication.transfer.TransferException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls single partitions for reads. A request cannot join a running pull, which may have read the source before the
+ * coordinator did, so all that arrive meanwhile share the next one. Confined to the shard's event loop.
+ */
+final class PartitionRepairer {
+    private static final int MAX_RUNNING_REPAIR_COUNT = 1024;
+
+    private static final class RunningRepair {
+        private @Nullable CompletableFuture<Boolean> next;
+    }
+
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final Map<PartitionRepairRequest, RunningRepair> runningRepairs = new HashMap<>();
+    private long repairCount;
+
+    PartitionRepairer(ConvergenceContext context, ReplicaTable table) {
+        this.context = context;
+        this.table = table;
+    }
+
+    void start() {
+        context.rpc().register(PullProtocol.REPAIR_PARTITION, (_, request) -> handleRequest(request));
+    }
+
+    long getRepairCount() {
+        return repairCount;
+    }
+
+    /** See {@link Convergence#repairPartition}. */
+    CompletableFuture<Void> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key) {
+        var request = new PartitionRepairRequest(source, keyspaceId, key);
+        long timeoutNanos = context.settings().transfer().timeout().toNanos();
+        return context.rpc()
+                .call(target, PullProtocol.REPAIR_PARTITION, request, timeoutNanos)
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<Boolean> handleRequest(PartitionRepairRequest request) {
+        RunningRepair running = runningRepairs.get(request);
+        if (running == null) {
+            return startRepair(request);
+        }
+        if (running.next == null) {
+            running.next = new CompletableFuture<>();
+        }
+        return running.next;
+    }
+
+    private CompletableFuture<Boolean> startRepair(PartitionRepairRequest request) {
+        int range = Tokens.getRange(request.key().token(), context.transfer().rangeCount());
+        Link link = table.getLink(RangeReplica.createId(request.keyspaceId(), range), request.source());
+        if (link == null || link.replica.step == Step.DISCARD) {
+            return CompletableFuture.failedFuture(
+                    new TransferException("range=" + range + " cannot take rows from " + request.source()));
+        }
+        if (runningRepairs.size() >= MAX_RUNNING_REPAIR_COUNT) {
+            return CompletableFuture.failedFuture(
+                    new TransferException(MAX_RUNNING_REPAIR_COUNT + " partitions are being repaired already"));
+        }
+        repairCount++;
+        var running = new RunningRepair();
+        runningRepairs.put(request, running);
+        return Pull.ofPartition(context, link, request.key())
+                .run(_ -> {})
+                .whenComplete((_, _) -> startNextRepair(request, running))
+                .thenApply(_ -> true);
+    }
+
+    private void startNextRepair(PartitionRepairRequest request, RunningRepair finished) {
+        runningRepairs.remove(request);
+        CompletableFuture<Boolean> next = finished.next;
+        if (next != null) {
+            var _ = startRepair(request)
+                    .handle((result, failure) ->
+                            failure == null ? next.complete(result) : next.completeExceptionally(failure));
+        }
+    }
+}

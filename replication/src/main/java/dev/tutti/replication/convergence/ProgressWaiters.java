@@ -1,0 +1,85 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.replication.transfer.TransferException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Completes the futures of callers that wait for watermarks or readiness. Confined to the shard's event loop. */
+final class ProgressWaiters {
+    /** A repair fails once a peer has been unreachable for this many round timeouts during it. */
+    private static final int UNREACHABLE_TIMEOUT_COUNT = 2;
+
+    private record Waiter(long startNanos, CompletableFuture<Void> future) {}
+
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final List<Waiter> repairWaiters = new ArrayList<>();
+    private final List<Waiter> readWaiters = new ArrayList<>();
+
+    ProgressWaiters(ConvergenceContext context, ReplicaTable table) {
+        this.context = context;
+        this.table = table;
+    }
+
+    boolean isRepairRequested() {
+        return !repairWaiters.isEmpty();
+    }
+
+    /** See {@link Convergence#repairNow}. */
+    CompletableFuture<Void> waitUntilRepaired() {
+        return addWaiter(repairWaiters);
+    }
+
+    /** See {@link Convergence#waitUntilReadable}. */
+    CompletableFuture<Void> waitUntilReadable() {
+        return addWaiter(readWaiters);
+    }
+
+    void completeWaiters() {
+        List.copyOf(repairWaiters).forEach(this::completeRepairWaiter);
+        repairWaiters.removeIf(waiter -> waiter.future().isDone());
+        List.copyOf(readWaiters).forEach(this::completeReadWaiter);
+        readWaiters.removeIf(waiter -> waiter.future().isDone());
+    }
+
+    private CompletableFuture<Void> addWaiter(List<Waiter> waiters) {
+        var waiter = new Waiter(context.getNowNanos(), new CompletableFuture<>());
+        waiters.add(waiter);
+        return waiter.future();
+    }
+
+    private void completeRepairWaiter(Waiter waiter) {
+        long requiredStamp = context.sealClock().getStampBound(waiter.startNanos());
+        if (table.getReplicas().stream()
+                .allMatch(replica -> replica.durableWatermark >= requiredStamp && replica.isSettled())) {
+            waiter.future().complete(null);
+            return;
+        }
+        long timeoutNanos = UNREACHABLE_TIMEOUT_COUNT * context.settings().getRoundTimeoutNanos();
+        long nowNanos = context.getNowNanos();
+        if (nowNanos - waiter.startNanos() < timeoutNanos) {
+            return;
+        }
+        for (Peer peer : table.getPeers()) {
+            if (!peer.isReachable && nowNanos - peer.reachabilityChangeNanos >= timeoutNanos) {
+                failWaiter(waiter, "replica " + peer.endpoint + " is unreachable: " + peer.lastFailure);
+            }
+        }
+        if (table.getReplicas().stream().anyMatch(replica -> replica.links.isEmpty() && !replica.isSettled())) {
+            failWaiter(waiter, "the only copy of a range is lost");
+        }
+    }
+
+    private static void failWaiter(Waiter waiter, String reason) {
+        waiter.future().completeExceptionally(new TransferException(reason));
+    }
+
+    private void completeReadWaiter(Waiter waiter) {
+        if (context.getNowNanos() - waiter.startNanos() >= context.settings().getConfirmationTimeoutNanos()
+                || table.getReplicas().stream()
+                        .allMatch(replica -> replica.getReadReadiness() != ReadReadiness.NOT_READY)) {
+            waiter.future().complete(null);
+        }
+    }
+}

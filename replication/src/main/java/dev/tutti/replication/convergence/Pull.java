@@ -1,0 +1,160 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.convergence.PullProtocol.PullRequest;
+import dev.tutti.replication.convergence.PullProtocol.PullResponse;
+import dev.tutti.replication.transfer.Purpose;
+import dev.tutti.replication.transfer.RowBatch;
+import dev.tutti.replication.transfer.TransferException;
+import dev.tutti.replication.transfer.TransferReceiver;
+import dev.tutti.replication.transfer.TransferScope;
+import dev.tutti.replication.transfer.TransferSource.OpenedSession;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One transfer into some ranges of one keyspace from one peer. While it runs, purging in those ranges does not
+ * advance. Confined to the shard's event loop.
+ */
+final class Pull {
+    private final ConvergenceContext context;
+    /** Ascending by range. */
+    private final List<Link> links;
+
+    private final PullRequest request;
+    private List<Link> thirdPartyLinks = List.of();
+    private boolean isImporting;
+    private @Nullable TransferReceiver receiver;
+
+    private Pull(ConvergenceContext context, List<Link> links, long seal, TransferScope scope) {
+        this.context = context;
+        this.links = links;
+        boolean isAudit = scope.purpose() == Purpose.AUDIT;
+        boolean advancesLinks = !isAudit && scope.partition() == null;
+        request = new PullRequest(
+                links.getFirst().replica.keyspace.keyspaceId,
+                context.getSchemaEpoch(),
+                seal,
+                scope,
+                collect(links, link -> link.replica.replicaSet.version()),
+                collect(links, link -> link.syncedStamp),
+                collect(links, link -> isAudit ? Link.NO_TOKEN : link.pulledImportToken),
+                collect(links, link -> advancesLinks ? link.replica.getMaxSourceWatermark() : Long.MAX_VALUE));
+    }
+
+    /** Pulls what the replicas may lack. Nothing at or below their completeStamp is sent, so no purge is undone. */
+    static Pull ofRanges(ConvergenceContext context, List<Link> links, Purpose purpose, long seal) {
+        List<Integer> tableIds = context.getTableIds(links.getFirst().replica.keyspace.keyspaceId);
+        return new Pull(context, links, seal, createRecentScope(links, purpose, tableIds, null));
+    }
+
+    static Pull ofPartition(ConvergenceContext context, Link link, PartitionKey key) {
+        List<Link> links = List.of(link);
+        return new Pull(context, links, 0, createRecentScope(links, Purpose.READ_REPAIR, List.of(key.tableId()), key));
+    }
+
+    /** Pulls whatever differs in one table, at any stamp. */
+    static Pull ofAudit(ConvergenceContext context, List<Link> links, int tableId, TransferScope.Garbage garbage) {
+        long[] minStamps = collect(links, _ -> Convergence.NO_WATERMARK);
+        var scope = new TransferScope(Purpose.AUDIT, List.of(tableId), getRanges(links), minStamps, null, garbage);
+        return new Pull(context, links, 0, scope);
+    }
+
+    /**
+     * Runs the transfer. It succeeds only if the links are still current, and then returns the source's state.
+     *
+     * @param openListener sees that state before any row is pulled, and may throw {@link TransferException}
+     */
+    CompletableFuture<PullResponse> run(Consumer<PullResponse> openListener) {
+        long[] pins = collect(links, link -> link.replica.durableWatermark);
+        links.forEach(link -> link.replica.pinnedWatermarks.addLong(link.replica.durableWatermark));
+        long timeoutNanos = context.settings().transfer().timeout().toNanos();
+        return context.rpc()
+                .call(links.getFirst().peer.endpoint, PullProtocol.OPEN, request, timeoutNanos)
+                .thenCompose(response -> {
+                    openListener.accept(response);
+                    return receiveRows(response).thenApply(_ -> response);
+                })
+                .whenComplete((_, _) -> release(pins))
+                .thenApply(response -> {
+                    checkLinks();
+                    return response;
+                });
+    }
+
+    long getSourceRowCount() {
+        return receiver == null ? 0 : receiver.getSourceRowCount();
+    }
+
+    long getReceivedRowCount() {
+        return receiver == null ? 0 : receiver.getReceivedRowCount();
+    }
+
+    long getReceivedBytes() {
+        return receiver == null ? 0 : receiver.getReceivedBytes();
+    }
+
+    private CompletableFuture<Void> receiveRows(PullResponse response) {
+        TransferScope scope = request.scope().withMinStamps(response.minStamps());
+        RowBatch rows = response.rows();
+        if (rows != null) {
+            return TransferReceiver.applyBatch(context.transfer(), scope, rows, this::beginImport);
+        }
+        OpenedSession session = Objects.requireNonNull(response.session(), "a response has rows or a session");
+        receiver = new TransferReceiver(
+                context.transfer(), links.getFirst().peer.endpoint, scope, session, this::beginImport);
+        return receiver.run();
+    }
+
+    private void checkLinks() {
+        if (!links.stream().allMatch(Link::isCurrent)) {
+            throw new TransferException("a range moved or began a rebuild during the transfer");
+        }
+    }
+
+    private void beginImport() {
+        checkLinks();
+        if (isImporting) {
+            return;
+        }
+        isImporting = true;
+        thirdPartyLinks = links.stream()
+                .flatMap(link -> link.replica.links.stream().filter(other -> !other.equals(link)))
+                .toList();
+        thirdPartyLinks.forEach(link -> link.runningThirdPartyImportCount++);
+        links.forEach(link -> link.replica.runningImportCount++);
+    }
+
+    private void release(long[] pins) {
+        for (Link link : thirdPartyLinks) {
+            link.runningThirdPartyImportCount--;
+            link.importToken = context.getRandom().nextLong();
+        }
+        for (int index = 0; index < pins.length; index++) {
+            Link link = links.get(index);
+            link.replica.pinnedWatermarks.removeLong(pins[index]);
+            if (isImporting) {
+                link.replica.runningImportCount--;
+                link.replica.staleImportCount -= link.isCurrent() ? 0 : 1;
+            }
+        }
+    }
+
+    private static TransferScope createRecentScope(
+            List<Link> links, Purpose purpose, List<Integer> tableIds, @Nullable PartitionKey partition) {
+        long[] minStamps = collect(links, link -> link.replica.completeStamp);
+        return new TransferScope(purpose, tableIds, getRanges(links), minStamps, partition, null);
+    }
+
+    private static int[] getRanges(List<Link> links) {
+        return links.stream().mapToInt(link -> link.replica.range).toArray();
+    }
+
+    private static long[] collect(List<Link> links, ToLongFunction<Link> getter) {
+        return links.stream().mapToLong(getter).toArray();
+    }
+}

@@ -1,0 +1,203 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.convergence.PullProtocol.PullRequest;
+import dev.tutti.replication.convergence.PullProtocol.PullResponse;
+import dev.tutti.replication.transfer.Purpose;
+import dev.tutti.replication.transfer.RowBatch;
+import dev.tutti.replication.transfer.TransferException;
+import dev.tutti.replication.transfer.TransferScope;
+import dev.tutti.replication.transfer.TransferSource;
+import dev.tutti.replication.transfer.TransferSource.OpenedSession;
+import dev.tutti.storage.ReadCallback;
+import dev.tutti.storage.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides what a peer may pull from this shard, and opens the transfer. Confined to the shard's event loop. */
+final class PullResponder {
+    /** A partition with more live rows is scanned off the loop instead of being read on it. */
+    private static final int MAX_DIRECT_READ_ROW_COUNT = 256;
+
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final Sealer sealer;
+    private final PurgeRules purgeRules;
+    private final TransferSource transferSource;
+    private final Runnable progressListener;
+
+    PullResponder(
+            ConvergenceContext context,
+            ReplicaTable table,
+            Sealer sealer,
+            PurgeRules purgeRules,
+            Runnable progressListener) {
+        this.context = context;
+        this.table = table;
+        this.sealer = sealer;
+        this.purgeRules = purgeRules;
+        this.progressListener = progressListener;
+        transferSource = new TransferSource(context.transfer());
+    }
+
+    void start() {
+        transferSource.start();
+        context.rpc().register(PullProtocol.OPEN, this::open);
+    }
+
+    private CompletableFuture<PullResponse> open(Endpoint sender, PullRequest request) {
+        if (request.scope().partition() != null) {
+            return CompletableFuture.completedFuture(request).thenCompose(_ -> new Offer(sender, request).open());
+        }
+        // A fill must see every write that this replica admitted before it adopted the version.
+        return CompletableFuture.completedFuture(request)
+                .thenApply(_ -> findLinks(sender, request))
+                .thenCompose(_ -> context.storage().awaitDurable())
+                .thenCompose(_ -> new Offer(sender, request).open());
+    }
+
+    /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
+    private List<Link> findLinks(Endpoint sender, PullRequest request) {
+        TransferScope scope = request.scope();
+        boolean coversKeyspace = scope.purpose() == Purpose.REPAIR || scope.purpose() == Purpose.FILL;
+        if (coversKeyspace
+                && request.schemaEpoch() < context.getSchemaEpoch()
+                && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {
+            throw new TransferException("schemaEpoch=" + request.schemaEpoch() + " lacks a table of the source");
+        }
+        var links = new ArrayList<Link>();
+        for (int index = 0; index < scope.ranges().length; index++) {
+            Link link = table.getLink(RangeReplica.createId(request.keyspaceId(), scope.ranges()[index]), sender);
+            if (link == null
+                    || link.replica.replicaSet.version() != request.versions()[index]
+                    || !SourceFlags.has(link.replica.getSourceFlags(), SourceFlags.PULLABLE)) {
+                throw new TransferException(
+                        "range=" + scope.ranges()[index] + " cannot be pulled at version=" + request.versions()[index]);
+            }
+            links.add(link);
+        }
+        return links;
+    }
+
+    /** The state of the requested ranges, captured in the task that begins to read them. */
+    private final class Offer {
+        private final PullRequest request;
+        private final List<Link> links;
+        private final TransferScope scope;
+        private final PullResponse state;
+
+        Offer(Endpoint sender, PullRequest request) {
+            this.request = request;
+            links = findLinks(sender, request);
+            scope = request.scope()
+                    .withMinStamps(IntStream.range(0, links.size())
+                            .mapToLong(this::chooseMinStamp)
+                            .toArray());
+            long stamp = sealer.chooseCommonStamp(request.seal());
+            state = new PullResponse(
+                    stamp,
+                    scope.minStamps(),
+                    links.stream()
+                            .mapToInt(link -> link.replica.getSourceFlags())
+                            .toArray(),
+                    links.stream()
+                            .mapToLong(link -> link.replica.getTotal(stamp))
+                            .toArray(),
+                    links.stream().mapToLong(link -> link.replica.completeStamp).toArray(),
+                    links.stream().mapToLong(Link::getImportToken).toArray(),
+                    scope.purpose() == Purpose.FILL ? purgeRules.getTimestampFloors() : List.of(),
+                    null,
+                    null);
+        }
+
+        CompletableFuture<PullResponse> open() {
+            PartitionKey partition = scope.partition();
+            return partition == null ? openSession() : readPartition(partition);
+        }
+
+        /** An import from a third replica can add atoms below the pair watermark, which then bounds nothing. */
+        private long chooseMinStamp(int index) {
+            long completeStamp = request.scope().minStamps()[index];
+            long token = request.importTokens()[index];
+            return token != Link.NO_TOKEN && token == links.get(index).getImportToken()
+                    ? Math.max(completeStamp, request.syncedStamps()[index])
+                    : completeStamp;
+        }
+
+        private boolean isValid() {
+            return IntStream.range(0, links.size())
+                    .allMatch(index -> links.get(index).isCurrent()
+                            && links.get(index).replica.durableWatermark <= request.maxWatermarks()[index]);
+        }
+
+        private CompletableFuture<PullResponse> openSession() {
+            return transferSource
+                    .open(scope, this::isValid, this::recordCompletion)
+                    .thenApply(session -> respond(session, null));
+        }
+
+        private void recordCompletion() {
+            if (scope.purpose() == Purpose.REPAIR) {
+                links.forEach(link -> link.hasServedPull = true);
+                progressListener.run();
+            }
+        }
+
+        private CompletableFuture<PullResponse> readPartition(PartitionKey key) {
+            var read = new CompletableFuture<ReadResult>();
+            var command = new ReadCommand(key, List.of(RowSlice.ALL), false, MAX_DIRECT_READ_ROW_COUNT, 0);
+            context.storage().read(command, new ReadCallback() {
+                @Override
+                public void onResult(ReadResult result) {
+                    read.complete(result);
+                }
+
+                @Override
+                public void onFailure(StorageException failure) {
+                    read.completeExceptionally(failure);
+                }
+            });
+            return read.thenCompose(result -> {
+                if (!isValid()) {
+                    throw new TransferException("the range changed while " + key + " was read");
+                }
+                return result.boundary() == null
+                        ? CompletableFuture.completedFuture(respond(null, selectRecentRows(key, result.rows())))
+                        : openSession();
+            });
+        }
+
+        private RowBatch selectRecentRows(PartitionKey key, byte[] rows) {
+            long minStamp = scope.minStamps()[0];
+            var recentRows = new RowListWriter();
+            int rowCount = 0;
+            for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+                rowCount += recentRows.copyRow(row, atom -> atom.stamp() > minStamp) ? 1 : 0;
+            }
+            return RowBatch.of(new Mutation(key, recentRows.output().toByteArray()), rowCount);
+        }
+
+        private PullResponse respond(@Nullable OpenedSession session, @Nullable RowBatch rows) {
+            return new PullResponse(
+                    state.stamp(),
+                    state.minStamps(),
+                    state.flags(),
+                    state.totals(),
+                    state.completeStamps(),
+                    state.importTokens(),
+                    state.timestampFloors(),
+                    session,
+                    rows);
+        }
+    }
+}

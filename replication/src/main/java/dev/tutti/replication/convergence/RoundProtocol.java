@@ -1,0 +1,75 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. */
+final class RoundProtocol {
+    /** @param asksForRound whether the peer should start a round in return, having missed a start or an outage */
+    record RoundRequest(long seal, boolean asksForRound) {}
+
+    /**
+     * What two shards know of each other's disks.
+     *
+     * @param position the sender's durable position
+     * @param witness the receiver's position as the sender last saw it
+     * @param hasCheckedDisk whether the sender has durably acted on the receiver's witness, which may then be replaced
+     * @param firstSeenBootId the receiver's first start that the sender's current start has seen
+     */
+    record DiskEvidence(
+            Witness position,
+            @Nullable Witness witness,
+            boolean hasCheckedDisk,
+            @Nullable Long firstSeenBootId) {}
+
+    /** The sender's clocks, in microseconds; see {@link SealClock}. */
+    record Times(long wall, long estimate, long seal, long purgeFence) {}
+
+    /**
+     * @param stamp the sealed stamp up to which the sums count writes
+     * @param replicas the shared ranges as a {@link ReplicaReport}
+     * @param groupSums the Merkle level above the ranges: the sum of the totals of each {@link #getGroupSize} of them
+     */
+    record RoundResponse(
+            DiskEvidence disk, Times times, long schemaEpoch, long stamp, byte[] replicas, long[] groupSums) {}
+
+    record TotalsRequest(long stamp, long[] replicaIds) {}
+
+    /** @param totals per requested range; arbitrary for one that the sender cannot answer */
+    record TotalsResponse(long[] totals) {}
+
+    /** The state of the sender's replicas, by row. */
+    record ReplicaReport(long[] ids, long[] versions, long[] flags, long[] completeStamps, long[] watermarks) {
+        private static final List<ToLongFunction<Link>> COLUMNS = List.of(
+                link -> link.replica.getId(),
+                link -> link.replica.replicaSet.version(),
+                link -> link.replica.getSourceFlags(),
+                link -> link.replica.durableCompleteStamp,
+                link -> link.replica.durableWatermark);
+
+        static byte[] encode(List<Link> links) {
+            return ColumnCodec.encode(links, COLUMNS);
+        }
+
+        static ReplicaReport decode(byte[] encoded) {
+            long[][] columns = ColumnCodec.decode(encoded, COLUMNS.size());
+            return new ReplicaReport(columns[0], columns[1], columns[2], columns[3], columns[4]);
+        }
+    }
+
+    static final RpcMethod<RoundRequest, RoundResponse> ROUND =
+            new RpcMethod<>("round", RoundRequest.class, RoundResponse.class);
+
+    static final RpcMethod<TotalsRequest, TotalsResponse> GET_TOTALS =
+            new RpcMethod<>("round.totals", TotalsRequest.class, TotalsResponse.class);
+
+    private static final int MIN_GROUP_SIZE = 16;
+
+    private RoundProtocol() {}
+
+    static int getGroupSize(int rangeCount) {
+        return Math.max(MIN_GROUP_SIZE, (int) Math.sqrt(rangeCount));
+    }
+}

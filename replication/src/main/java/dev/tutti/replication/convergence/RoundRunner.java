@@ -1,0 +1,188 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.convergence.RangeReplica.Phase;
+import dev.tutti.replication.convergence.RoundProtocol.DiskEvidence;
+import dev.tutti.replication.convergence.RoundProtocol.RoundRequest;
+import dev.tutti.replication.convergence.RoundProtocol.RoundResponse;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs this shard's rounds with its peers, one at a time per peer, and checks the disk against their witnesses.
+ * Confined to the shard's event loop.
+ */
+final class RoundRunner {
+    private static final int ACTIVE_INTERVAL_TICKS = 2;
+    private static final int IDLE_INTERVAL_TICKS = 8;
+
+    /** How soon the next rounds are needed. */
+    enum Pace {
+        URGENT,
+        ACTIVE,
+        IDLE
+    }
+
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final StateStore store;
+    private final Sealer sealer;
+    private final BootHistory bootHistory;
+    private final Runnable progressListener;
+    private long roundCount;
+
+    RoundRunner(
+            ConvergenceContext context,
+            ReplicaTable table,
+            StateStore store,
+            Sealer sealer,
+            BootHistory bootHistory,
+            Runnable progressListener) {
+        this.context = context;
+        this.table = table;
+        this.store = store;
+        this.sealer = sealer;
+        this.bootHistory = bootHistory;
+        this.progressListener = progressListener;
+    }
+
+    long getRoundCount() {
+        return roundCount;
+    }
+
+    /** Runs a round with every peer. The future completes when each has answered or timed out. */
+    CompletableFuture<?> runAllRounds() {
+        return Futures.collect(
+                List.copyOf(table.getPeers()).stream().map(this::runRound).toList());
+    }
+
+    void startDueRounds(Pace pace) {
+        int intervalTicks = switch (pace) {
+            case URGENT -> 1;
+            case ACTIVE -> ACTIVE_INTERVAL_TICKS;
+            case IDLE -> IDLE_INTERVAL_TICKS;
+        };
+        for (Peer peer : table.getPeers()) {
+            if (++peer.idleTickCount >= intervalTicks || peer.isRoundRequested) {
+                requestRound(peer);
+            }
+        }
+    }
+
+    void startRequestedRounds() {
+        table.getPeers().stream().filter(peer -> peer.isRoundRequested).forEach(this::requestRound);
+    }
+
+    /** Starts a round now, or at the next tick if one is running. */
+    void requestRound(Peer peer) {
+        peer.isRoundRequested = true;
+        if (!peer.isRoundRunning) {
+            context.loop().requireSuccess(runRound(peer));
+        }
+    }
+
+    /** Lets the seal clock follow the peers' wall clocks, if all of them are known. */
+    void updateSealClock() {
+        SealClock clock = context.sealClock();
+        clock.initializeFromWallClock();
+        if (table.getPeers().stream().allMatch(peer -> peer.isReachable)) {
+            long monotonicMicros = TimeUnit.NANOSECONDS.toMicros(context.getNowNanos());
+            long minPeerWallMicros = table.getPeers().stream()
+                    .mapToLong(peer -> peer.wallOriginMicros + monotonicMicros)
+                    .min()
+                    .orElse(Long.MAX_VALUE);
+            long peerNodeCount = table.getPeers().stream()
+                    .mapToInt(peer -> peer.nodeId)
+                    .distinct()
+                    .count();
+            clock.confirmTime(
+                    minPeerWallMicros, (int) peerNodeCount, context.settings().getTickMicros());
+        }
+        clock.removeDrift();
+    }
+
+    private CompletableFuture<Boolean> runRound(Peer peer) {
+        peer.isRoundRunning = true;
+        peer.isRoundRequested = false;
+        peer.idleTickCount = 0;
+        var request = new RoundRequest(sealer.getDurableSeal(), peer.needsReturnRound);
+        return context.rpc()
+                .call(
+                        peer.endpoint,
+                        RoundProtocol.ROUND,
+                        request,
+                        context.settings().getRoundTimeoutNanos())
+                .thenCompose(response -> {
+                    peer.needsReturnRound &= !request.asksForRound();
+                    return handleResponse(peer, response);
+                })
+                .handle((_, failure) -> {
+                    peer.isRoundRunning = false;
+                    if (failure != null) {
+                        peer.lastFailure = ConvergenceContext.describeTransientFailure(failure);
+                        peer.setReachable(false, context.getNowNanos());
+                    }
+                    progressListener.run();
+                    return failure == null;
+                });
+    }
+
+    private CompletableFuture<Void> handleResponse(Peer peer, RoundResponse response) {
+        if (peer.links.isEmpty() || !peer.equals(table.getPeer(peer.endpoint))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        roundCount++;
+        context.sealClock().adoptPeerEstimate(response.times().estimate());
+        peer.wallOriginMicros = response.times().wall() - TimeUnit.NANOSECONDS.toMicros(context.getNowNanos());
+        peer.reportedSeal = response.times().seal();
+        if (!peer.isReachable) {
+            peer.lastFailure = "";
+            peer.setReachable(true, context.getNowNanos());
+        }
+        recordWitness(peer, response.disk());
+        if (!peer.hasCheckedDisk) {
+            return checkDisk(peer, response.disk()).thenRun(() -> {
+                peer.hasCheckedDisk = true;
+                peer.needsReturnRound = true;
+                peer.isRoundRequested = true;
+            });
+        }
+        var round = new Round(context, table, peer, response);
+        Set<RangeReplica> overtaken = round.findOvertakenReplicas();
+        if (!overtaken.isEmpty()) {
+            table.startRebuild(overtaken::contains, "the watermark of " + peer.endpoint + " is ahead of this disk");
+            return store.save(table);
+        }
+        return round.run();
+    }
+
+    private static void recordWitness(Peer peer, DiskEvidence disk) {
+        Witness position = disk.position();
+        if (peer.witness == null || peer.witness.bootId() == position.bootId() || disk.hasCheckedDisk()) {
+            peer.witness = position;
+        }
+        if (peer.firstSeenBootId == null) {
+            peer.firstSeenBootId = position.bootId();
+        }
+    }
+
+    /** Completes once a rollback that the peer's witness proves is durably recorded. */
+    private CompletableFuture<Void> checkDisk(Peer peer, DiskEvidence disk) {
+        Long firstSeenBootId = disk.firstSeenBootId();
+        peer.hasOutlastedRestart = firstSeenBootId != null
+                && firstSeenBootId != bootHistory.createWitness(0).bootId();
+        Witness witness = disk.witness();
+        // A rebuild needs every peer, so if all shared ranges are in one, it began after the witnessed start.
+        if (witness == null
+                || bootHistory.contains(witness)
+                || peer.links.stream().allMatch(link -> link.replica.phase == Phase.REBUILDING)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        table.startRebuild(
+                replica -> replica.phase != Phase.REBUILDING,
+                "the disk was rolled back: it lacks a log position that " + peer.endpoint + " witnessed");
+        return store.save(table);
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tutti.replication.convergence;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Holds a shard's seal: the stamp at or below which it admits no more writes. Confined to the shard's event loop. */
+final class Sealer {
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final StateStore store;
+    private final PurgeRules purgeRules;
+    private long seal;
+    private long durableSeal;
+
+    Sealer(ConvergenceContext context, ReplicaTable table, StateStore store, PurgeRules purgeRules, long storedSeal) {
+        this.context = context;
+        this.table = table;
+        this.store = store;
+        this.purgeRules = purgeRules;
+        seal = storedSeal;
+        durableSeal = storedSeal;
+    }
+
+    long getSeal() {
+        return seal;
+    }
+
+    /** Returns the seal that peers may rely on: it and every write at or below it are durable. */
+    long getDurableSeal() {
+        return durableSeal;
+    }
+
+    /** Returns the stamp below which a pair's progress counts as a backlog. */
+    long getLagStamp() {
+        return durableSeal - context.settings().getLagThresholdMicros();
+    }
+
+    /** Raises the seal to the margin behind the clock. The future completes when it is durable. */
+    CompletableFuture<Void> advance() {
+        long tickMicros = context.settings().getTickMicros();
+        long dueMicros = context.sealClock().getMicros() - context.settings().getSealMarginMicros();
+        return raiseTo(Math.floorDiv(dueMicros, tickMicros) * tickMicros);
+    }
+
+    /** Raises the seal to a peer's, unless that is too far ahead of this clock. Returns whether the seal covers it. */
+    boolean adoptPeerSeal(long peerSeal) {
+        ConvergenceSettings settings = context.settings();
+        long maxSeal =
+                context.sealClock().getMicros() - settings.getSealMarginMicros() + settings.getMaxClockOffsetMicros();
+        if (peerSeal <= maxSeal) {
+            context.loop().requireSuccess(raiseTo(peerSeal));
+        }
+        return seal >= peerSeal;
+    }
+
+    /** Returns the highest stamp at which this shard and a peer can compare totals, or else the durable seal. */
+    long chooseCommonStamp(long peerSeal) {
+        long stamp = Math.min(peerSeal, durableSeal);
+        return table.getKeyspaces().stream().allMatch(keyspace -> keyspace.sums.hasTotalAt(stamp))
+                ? stamp
+                : durableSeal;
+    }
+
+    private CompletableFuture<Void> raiseTo(long newSeal) {
+        if (newSeal <= seal) {
+            return CompletableFuture.completedFuture(null);
+        }
+        seal = newSeal;
+        purgeRules.raiseTimestampFloors(newSeal);
+        // The log orders this after every write admitted under the old seal.
+        return store.saveSeal(new StateStore.SealState(newSeal, purgeRules.getTimestampFloors()))
+                .thenRun(() -> {
+                    durableSeal = Math.max(durableSeal, newSeal);
+                    table.getKeyspaces().forEach(keyspace -> keyspace.sums.seal(durableSeal));
+                });
+    }
+}

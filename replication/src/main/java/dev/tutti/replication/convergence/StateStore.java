@@ -1,0 +1,205 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.convergence.RangeReplica.Phase;
+import dev.tutti.replication.convergence.RangeReplica.Step;
+import dev.tutti.storage.StorageEngine;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Persists a shard's convergence state in its log, and so in order with its writes. Confined to the shard's event
+ * loop.
+ */
+final class StateStore {
+    private static final String BOOTS_KEY = "convergence/boots";
+    private static final String SEAL_KEY = "convergence/seal";
+    private static final String WITNESSES_KEY = "convergence/witnesses";
+    private static final String KEYSPACE_PREFIX = "convergence/keyspace/";
+
+    /** @param timestampFloors see {@link PurgeRules} */
+    record SealState(long seal, List<PurgeRules.TimestampFloor> timestampFloors) {}
+
+    record PeerWitness(Endpoint endpoint, long diskId, Witness witness) {}
+
+    record Witnesses(List<PeerWitness> peers) {}
+
+    /** @param replicas the {@link Column}s, encoded by {@link ColumnCodec} */
+    record KeyspaceState(byte[] replicas, byte[] obsoleteRanges) {}
+
+    private enum Column {
+        RANGE(replica -> replica.range),
+        ADMISSION_EPOCH(replica -> replica.admissionEpoch),
+        PHASE(replica -> replica.phase.ordinal()),
+        STEP(replica -> replica.step.ordinal()),
+        IS_NEW_MEMBER(replica -> replica.isNewMember ? 1 : 0),
+        DISCARD_BOUND(replica -> replica.discardBound),
+        COMPLETE_STAMP(replica -> replica.completeStamp),
+        WATERMARK(replica -> replica.watermark);
+
+        @SuppressWarnings("ImmutableEnumChecker") // The getters have no state.
+        private final ToLongFunction<RangeReplica> getter;
+
+        Column(ToLongFunction<RangeReplica> getter) {
+            this.getter = getter;
+        }
+
+        long get(long[][] columns, int row) {
+            return columns[ordinal()][row];
+        }
+    }
+
+    private static final List<ToLongFunction<RangeReplica>> GETTERS =
+            Arrays.stream(Column.values()).map(column -> column.getter).toList();
+
+    private final StorageEngine storage;
+    /** The last value put per key, which may not be durable yet. */
+    private final Map<String, byte[]> lastValues;
+
+    StateStore(StorageEngine storage) {
+        this.storage = storage;
+        lastValues = new TreeMap<>(storage.listState(KEYSPACE_PREFIX));
+    }
+
+    BootHistory loadBootHistory() {
+        BootHistory history = load(BOOTS_KEY, BootHistory.class);
+        return history == null ? BootHistory.EMPTY : history;
+    }
+
+    CompletableFuture<Void> saveBootHistory(BootHistory history) {
+        return storage.putState(BOOTS_KEY, Cbor.encode(history));
+    }
+
+    SealState loadSeal() {
+        SealState state = load(SEAL_KEY, SealState.class);
+        return state == null ? new SealState(Convergence.NO_WATERMARK, List.of()) : state;
+    }
+
+    CompletableFuture<Void> saveSeal(SealState state) {
+        return storage.putState(SEAL_KEY, Cbor.encode(state));
+    }
+
+    void restoreWitnesses(ReplicaTable table) {
+        Witnesses witnesses = load(WITNESSES_KEY, Witnesses.class);
+        for (PeerWitness entry : witnesses == null ? List.<PeerWitness>of() : witnesses.peers()) {
+            Peer peer = table.getPeer(entry.endpoint());
+            if (peer != null && peer.diskId == entry.diskId()) {
+                peer.witness = entry.witness();
+            }
+        }
+    }
+
+    /** Applies the persisted state to the replicas that it describes, and marks its other ranges obsolete. */
+    void restoreKeyspace(KeyspaceReplicas keyspace) {
+        KeyspaceState state = load(KEYSPACE_PREFIX + keyspace.keyspaceId, KeyspaceState.class);
+        if (state == null) {
+            return;
+        }
+        BitSet obsoleteRanges = BitSet.valueOf(state.obsoleteRanges());
+        long[][] columns = ColumnCodec.decode(state.replicas(), GETTERS.size());
+        for (int row = 0; row < columns[0].length; row++) {
+            int range = (int) Column.RANGE.get(columns, row);
+            RangeReplica replica = keyspace.getReplica(range);
+            if (replica != null && replica.admissionEpoch == Column.ADMISSION_EPOCH.get(columns, row)) {
+                restoreReplica(replica, columns, row);
+            } else {
+                obsoleteRanges.set(range);
+            }
+        }
+        obsoleteRanges.stream().forEach(range -> {
+            RangeReplica replica = keyspace.getReplica(range);
+            if (replica == null) {
+                keyspace.obsoleteRanges.set(range);
+            } else {
+                replica.minStoredStamp = Long.MIN_VALUE;
+            }
+        });
+    }
+
+    /**
+     * Logs the state of all replicas and witnesses now. When it is durable, the replicas' durable stamps are raised
+     * and the future completes.
+     */
+    CompletableFuture<Void> save(ReplicaTable table) {
+        var puts = new ArrayList<CompletableFuture<Void>>();
+        for (String key : List.copyOf(lastValues.keySet())) {
+            if (key.startsWith(KEYSPACE_PREFIX)
+                    && table.getKeyspace(Integer.parseInt(key.substring(KEYSPACE_PREFIX.length()))) == null) {
+                lastValues.remove(key);
+                puts.add(storage.putState(key, null));
+            }
+        }
+        for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
+            byte[] replicas = ColumnCodec.encode(keyspace.getReplicas(), GETTERS);
+            var state = new KeyspaceState(replicas, keyspace.obsoleteRanges.toByteArray());
+            puts.add(putIfChanged(KEYSPACE_PREFIX + keyspace.keyspaceId, state));
+        }
+        puts.add(putIfChanged(WITNESSES_KEY, collectWitnesses(table)));
+        puts.add(storage.awaitDurable());
+        Runnable publisher = captureStamps(table.getReplicas());
+        return Futures.collect(puts).thenRun(publisher);
+    }
+
+    private static Runnable captureStamps(List<RangeReplica> replicas) {
+        var completeStamps = new long[replicas.size()];
+        var watermarks = new long[replicas.size()];
+        for (int index = 0; index < replicas.size(); index++) {
+            completeStamps[index] = replicas.get(index).completeStamp;
+            watermarks[index] = replicas.get(index).watermark;
+        }
+        return () -> {
+            for (int index = 0; index < replicas.size(); index++) {
+                RangeReplica replica = replicas.get(index);
+                // A rebuild may have reset completeStamp in the meantime.
+                replica.durableCompleteStamp =
+                        Math.min(Math.max(replica.durableCompleteStamp, completeStamps[index]), replica.completeStamp);
+                replica.durableWatermark = Math.max(replica.durableWatermark, watermarks[index]);
+            }
+        };
+    }
+
+    private static Witnesses collectWitnesses(ReplicaTable table) {
+        var entries = new ArrayList<PeerWitness>();
+        for (Peer peer : table.getPeers()) {
+            if (peer.witness != null) {
+                entries.add(new PeerWitness(peer.endpoint, peer.diskId, peer.witness));
+            }
+        }
+        return new Witnesses(entries);
+    }
+
+    private static void restoreReplica(RangeReplica replica, long[][] columns, int row) {
+        replica.phase = Phase.values()[(int) Column.PHASE.get(columns, row)];
+        replica.step = Step.values()[(int) Column.STEP.get(columns, row)];
+        replica.isNewMember = Column.IS_NEW_MEMBER.get(columns, row) != 0;
+        replica.discardBound = Column.DISCARD_BOUND.get(columns, row);
+        replica.completeStamp = Column.COMPLETE_STAMP.get(columns, row);
+        replica.watermark = Column.WATERMARK.get(columns, row);
+        replica.durableCompleteStamp = replica.completeStamp;
+        replica.durableWatermark = replica.watermark;
+        replica.minStoredStamp = Long.MIN_VALUE;
+        replica.confirmation = ReadReadiness.NOT_READY;
+        replica.rebuildCause = "a rebuild was interrupted by a restart";
+    }
+
+    private CompletableFuture<Void> putIfChanged(String key, Object state) {
+        byte[] value = Cbor.encode(state);
+        return Arrays.equals(value, lastValues.put(key, value))
+                ? CompletableFuture.completedFuture(null)
+                : storage.putState(key, value);
+    }
+
+    private <T> @Nullable T load(String key, Class<T> type) {
+        byte[] value = storage.getState(key);
+        return value == null ? null : Cbor.decode(value, type);
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
+import dev.tutti.replication.convergence.ConvergenceStatus.LaggingPeer;
+import dev.tutti.replication.convergence.ConvergenceStatus.Move;
+import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
+import dev.tutti.replication.convergence.RangeReplica.Phase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/** Describes a shard's convergence state for operators. Confined to the shard's event loop. */
+record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sealer, FillProgress fillProgress) {
+    ConvergenceStatus createStatus(boolean isCaughtUp, Counters counters) {
+        long wallMicros = context.loop().getClock().getWallMicros();
+        long minWatermark = table.getReplicas().stream()
+                .mapToLong(replica -> replica.durableWatermark)
+                .min()
+                .orElse(wallMicros);
+        var unreadyRanges = new ArrayList<UnreadyRanges>();
+        var moves = new ArrayList<Move>();
+        for (KeyspaceMetadata definition : context.getMetadata().getKeyspaces()) {
+            KeyspaceReplicas keyspace = table.getKeyspace(definition.id());
+            if (keyspace != null) {
+                unreadyRanges.addAll(listUnreadyRanges(keyspace, definition.name()));
+                fillProgress
+                        .describeMove(definition.id(), definition.name(), context.getNowNanos())
+                        .ifPresent(moves::add);
+            }
+        }
+        return new ConvergenceStatus(
+                table.getReplicas().size(),
+                minWatermark,
+                computeLagMillis(minWatermark, wallMicros),
+                isCaughtUp,
+                listLaggingPeers(wallMicros),
+                unreadyRanges,
+                moves,
+                counters);
+    }
+
+    /** A range that has no watermark yet lags since its first table was created. */
+    private long computeLagMillis(long stamp, long wallMicros) {
+        long firstTableMicros = context.getMetadata().getTables().stream()
+                .mapToLong(definition -> definition.gracePolicy().creationMicros())
+                .min()
+                .orElse(wallMicros);
+        return TimeUnit.MICROSECONDS.toMillis(Math.max(0, wallMicros - Math.max(stamp, firstTableMicros)));
+    }
+
+    private List<LaggingPeer> listLaggingPeers(long wallMicros) {
+        var laggingPeers = new ArrayList<LaggingPeer>();
+        long lagStamp = sealer.getLagStamp();
+        for (Peer peer : table.getPeers()) {
+            var stamps = peer.links.stream()
+                    .filter(link -> link.replica.durableWatermark < lagStamp && isHoldingBack(link, lagStamp))
+                    .mapToLong(link -> link.replica.durableWatermark)
+                    .summaryStatistics();
+            if (stamps.getCount() > 0 && computeLagMillis(stamps.getMin(), wallMicros) > getMinLagMillis()) {
+                laggingPeers.add(new LaggingPeer(
+                        peer.endpoint.address(),
+                        peer.endpoint.shard(),
+                        (int) stamps.getCount(),
+                        computeLagMillis(stamps.getMin(), wallMicros),
+                        peer.lastFailure));
+            }
+        }
+        return laggingPeers;
+    }
+
+    private long getMinLagMillis() {
+        return TimeUnit.MICROSECONDS.toMillis(context.settings().getLagThresholdMicros());
+    }
+
+    /** A peer whose own progress is stalled counts only while this replica's is not, since both wait for a third. */
+    private static boolean isHoldingBack(Link link, long lagStamp) {
+        return link.getProgressStamp() < lagStamp
+                || (link.reportedCompleteStamp < lagStamp && link.replica.completeStamp >= lagStamp);
+    }
+
+    private static List<UnreadyRanges> listUnreadyRanges(KeyspaceReplicas keyspace, String keyspaceName) {
+        var countsByReason = new TreeMap<String, Integer>();
+        for (RangeReplica replica : keyspace.getReplicas()) {
+            if (replica.getReadReadiness() != ReadReadiness.READY) {
+                countsByReason.merge(describeUnreadiness(replica), 1, Integer::sum);
+            }
+        }
+        return countsByReason.entrySet().stream()
+                .map(entry -> new UnreadyRanges(keyspaceName, entry.getValue(), entry.getKey()))
+                .toList();
+    }
+
+    private static String describeUnreadiness(RangeReplica replica) {
+        List<String> unreachable = replica.links.stream()
+                .filter(link -> !link.peer.isReachable && !link.peer.isDeclaredDead)
+                .map(link -> link.peer.endpoint.address())
+                .toList();
+        String state;
+        if (replica.phase == Phase.REBUILDING) {
+            state = (replica.links.isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
+                    + replica.rebuildCause;
+        } else if (replica.phase == Phase.FILLING) {
+            state = "discarding obsolete data before a fill";
+        } else {
+            state = replica.confirmation == ReadReadiness.VOUCHED
+                    ? "restarted, and vouched for by a peer"
+                    : "restarted, and not confirmed by its peers yet";
+        }
+        return unreachable.isEmpty() ? state : state + "; waiting for " + String.join(", ", unreachable);
+    }
+}

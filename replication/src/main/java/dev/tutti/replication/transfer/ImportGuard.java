@@ -1,0 +1,11 @@
+package dev.tutti.replication.transfer;
+
+/** Lets the owner of a transfer's ranges refuse its rows. Called on the shard's event loop. */
+public interface ImportGuard {
+    /**
+     * Called in each task that hands received rows to storage to be made visible.
+     *
+     * @throws TransferException if the rows may no longer be applied
+     */
+    void checkImport();
+}

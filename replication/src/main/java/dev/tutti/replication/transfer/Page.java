@@ -1,0 +1,104 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.StorageException;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** A source's buffer of consecutive rows, refilled from its scanner. Used by one thread at a time. */
+final class Page {
+    private final ScopedScanner scanner;
+    private final int pageBytes;
+    private final int rowsPerLeaf;
+    /** The rows, in the form of {@link RowBatch}. */
+    private final ByteWriter partitions = new ByteWriter();
+
+    private final LongArrayList rowHashes = new LongArrayList();
+    private boolean isStarted;
+    private boolean hasRow;
+    private int leafCount;
+
+    Page(ScopedScanner scanner, int pageBytes, Purpose purpose) {
+        this.scanner = scanner;
+        this.pageBytes = pageBytes;
+        rowsPerLeaf = purpose.getRowsPerLeaf();
+    }
+
+    /** Replaces the rows by the following ones. A page ends inside a partition only at twice its usual size. */
+    PageSummary readNext() throws StorageException {
+        if (!isStarted) {
+            isStarted = true;
+            hasRow = scanner.next();
+        }
+        partitions.clear();
+        rowHashes.clear();
+        while (hasRow && partitions.length() < pageBytes) {
+            scanner.getPartitionKey().writeTo(partitions);
+            int rowsFieldOffset = partitions.beginSizedBytes();
+            do {
+                RowCursor row = scanner.getRow();
+                partitions.writeBytes(row.array(), row.rowOffset(), row.rowLength());
+                rowHashes.addLong(scanner.computeRowHash());
+                hasRow = scanner.next();
+            } while (hasRow && !scanner.isFirstRow() && partitions.length() < 2 * pageBytes);
+            partitions.endSizedBytes(rowsFieldOffset);
+        }
+        leafCount = Math.ceilDiv(rowHashes.size(), rowsPerLeaf);
+        return new PageSummary(rowHashes.size(), sumLeaves(rowHashes, leafCount), getEnd());
+    }
+
+    int getSizeBytes() {
+        return partitions.length();
+    }
+
+    /** Returns the rows of differingLeaves whose hashes are not among knownHashes, which are ascending. */
+    RowBatch selectRows(BitSet differingLeaves, long[] knownHashes) {
+        if (knownHashes.length == 0 && differingLeaves.cardinality() == leafCount) {
+            return RowBatch.compress(partitions, rowHashes.size());
+        }
+        var selected = new ByteWriter();
+        var row = new RowCursor();
+        int rowIndex = 0;
+        int selectedCount = 0;
+        var input = new ByteReader(partitions.array(), 0, differingLeaves.isEmpty() ? 0 : partitions.length());
+        while (input.hasRemaining()) {
+            int partitionOffset = selected.length();
+            PartitionKey.readFrom(input).writeTo(selected);
+            int rowsFieldOffset = selected.beginSizedBytes();
+            int rowsLength = input.readVarInt();
+            for (row.reset(input.array(), input.skip(rowsLength), rowsLength); row.next(); rowIndex++) {
+                long hash = rowHashes.getLong(rowIndex);
+                if (differingLeaves.get(PageSummary.getLeaf(hash, leafCount))
+                        && Arrays.binarySearch(knownHashes, hash) < 0) {
+                    selected.writeBytes(row.array(), row.rowOffset(), row.rowLength());
+                    selectedCount++;
+                }
+            }
+            if (selected.endSizedBytes(rowsFieldOffset) == 0) {
+                selected.truncate(partitionOffset);
+            }
+        }
+        return RowBatch.compress(selected, selectedCount);
+    }
+
+    static long[] sumLeaves(LongArrayList hashes, int leafCount) {
+        var sums = new long[leafCount];
+        for (int index = 0; index < hashes.size(); index++) {
+            long hash = hashes.getLong(index);
+            sums[PageSummary.getLeaf(hash, leafCount)] += hash;
+        }
+        return sums;
+    }
+
+    private PageSummary.@Nullable RowPosition getEnd() {
+        return hasRow
+                ? new PageSummary.RowPosition(
+                        scanner.getPartitionKey(), scanner.getRow().copyKey(), !scanner.isFirstRow())
+                : null;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tutti.replication.transfer;
+
+/** Why rows are transferred, which decides their priority and how finely they are compared. */
+public enum Purpose {
+    READ_REPAIR(8),
+    REPAIR(8),
+    FILL(64),
+    AUDIT(256);
+
+    private final int rowsPerLeaf;
+
+    Purpose(int rowsPerLeaf) {
+        this.rowsPerLeaf = rowsPerLeaf;
+    }
+
+    /** A leaf costs 8 bytes, and one that differs costs 8 more for each of its rows. */
+    int getRowsPerLeaf() {
+        return rowsPerLeaf;
+    }
+}

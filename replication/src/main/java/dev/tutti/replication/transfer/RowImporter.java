@@ -1,0 +1,134 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.storage.Ingest;
+import dev.tutti.storage.WriteAdmission;
+import dev.tutti.storage.WriteCallback;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the rows of one transfer, each partition atomically: small batches through the log, and large ones, or a
+ * partition that spans batches, as files. Confined to the shard's event loop; one call may be outstanding at a time.
+ */
+final class RowImporter implements WriteCallback {
+    private static final int MAX_WRITES_PER_SLICE = 64;
+    private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final TransferContext context;
+    private final TransferScope scope;
+    private final ImportGuard guard;
+    private @Nullable Ingest ingest;
+    private long ingestBytes;
+    private @Nullable Mutation refusedWrite;
+    private @Nullable IOException writeFailure;
+
+    RowImporter(TransferContext context, TransferScope scope, ImportGuard guard) {
+        this.context = context;
+        this.scope = scope;
+        this.guard = guard;
+    }
+
+    /** @param endsInsidePartition whether the next batch may continue this one's last partition */
+    CompletableFuture<Void> apply(RowBatch batch, boolean endsInsidePartition) {
+        if (batch.rowCount() == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        context.counters().receivedRowCount += batch.rowCount();
+        if (ingest == null
+                && !endsInsidePartition
+                && batch.sizeBytes() < context.settings().minIngestBytes()) {
+            return writeToLog(batch.decompress());
+        }
+        Ingest file = ingest != null ? ingest : context.storage().beginIngest(scope.getRangeSet());
+        ingest = file;
+        ingestBytes += batch.sizeBytes();
+        boolean isFull =
+                !endsInsidePartition && ingestBytes >= context.settings().maxIngestBytes();
+        return context.runBlocking(scope.purpose(), () -> appendPartitions(file, batch))
+                .thenCompose(_ -> isFull ? commitFile() : CompletableFuture.completedFuture(null));
+    }
+
+    /** Completes once every applied row is durable and visible. */
+    CompletableFuture<Void> finish() {
+        return commitFile().thenCompose(_ -> context.storage().awaitDurable()).thenRun(() -> {
+            if (writeFailure != null) {
+                throw new TransferException("a received row did not become durable: " + writeFailure);
+            }
+        });
+    }
+
+    /** Drops what is staged. The future completes once no row of this transfer can still become visible. */
+    CompletableFuture<Void> close() {
+        if (ingest != null) {
+            ingest.abort();
+            ingest = null;
+        }
+        return context.storage().awaitDurable();
+    }
+
+    @Override
+    public void onDurable() {}
+
+    @Override
+    public void onFailure(IOException failure) {
+        writeFailure = failure;
+    }
+
+    private CompletableFuture<Void> commitFile() {
+        Ingest file = ingest;
+        if (file == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        guard.checkImport();
+        ingest = null;
+        ingestBytes = 0;
+        return file.commit();
+    }
+
+    private static Ingest appendPartitions(Ingest file, RowBatch batch) throws IOException {
+        for (ByteReader input = batch.decompress(); input.hasRemaining(); ) {
+            PartitionKey key = PartitionKey.readFrom(input);
+            int rowsLength = input.readVarInt();
+            file.append(key, input.array(), input.skip(rowsLength), rowsLength);
+        }
+        return file;
+    }
+
+    private CompletableFuture<Void> writeToLog(ByteReader input) {
+        long deadlineNanos = getNowNanos() + context.settings().timeout().toNanos();
+        return Futures.repeatWhile(
+                context.loop(),
+                () -> context.runOnLoop(scope.purpose(), () -> writeSlice(input, deadlineNanos))
+                        .thenCompose(isOverloaded -> isOverloaded
+                                ? context.loop().delay(OVERLOAD_DELAY_NANOS).thenApply(_ -> true)
+                                : CompletableFuture.completedFuture(input.hasRemaining())));
+    }
+
+    /** Returns whether storage refused a write, which is then retried until deadlineNanos. */
+    private boolean writeSlice(ByteReader input, long deadlineNanos) {
+        guard.checkImport();
+        for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
+            Mutation mutation = refusedWrite != null ? refusedWrite : Mutation.readFrom(input);
+            WriteAdmission admission = context.storage().write(mutation, this);
+            if (admission == WriteAdmission.OVERLOADED && getNowNanos() - deadlineNanos < 0) {
+                refusedWrite = mutation;
+                return true;
+            }
+            if (admission != WriteAdmission.ACCEPTED) {
+                throw new TransferException("storage refused a received row: " + admission);
+            }
+            refusedWrite = null;
+        }
+        return false;
+    }
+
+    private long getNowNanos() {
+        return context.loop().getClock().getMonotonicNanos();
+    }
+}

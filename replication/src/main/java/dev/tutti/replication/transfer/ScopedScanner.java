@@ -1,0 +1,123 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.AtomKind;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Iterates over the rows of a {@link TransferScope}, with a hash of each. Create and close it on the shard's loop;
+ * advance it off the loop, from one thread at a time.
+ */
+final class ScopedScanner implements AutoCloseable {
+    private final TransferScope scope;
+    private final int rangeCount;
+    private final long lowestMinStamp;
+    private final PartitionScanner scanner;
+    private final RowListWriter filteredRows = new RowListWriter();
+    private final RowCursor filteredRow = new RowCursor();
+    private final Predicate<AtomCursor> atomFilter = this::isSelected;
+
+    private RowCursor row = filteredRow;
+    private boolean isInPartition;
+    private boolean isFirstRow;
+    private boolean isExhausted;
+    private long partitionHash;
+    private long minStamp;
+
+    ScopedScanner(TransferContext context, TransferScope scope) {
+        this.scope = scope;
+        rangeCount = context.rangeCount();
+        lowestMinStamp = Arrays.stream(scope.minStamps()).min().orElseThrow();
+        PartitionKey partition = scope.partition();
+        PartitionKey afterKey =
+                partition == null ? null : new PartitionKey(partition.tableId(), partition.token(), Bytes.EMPTY);
+        scanner = context.storage()
+                .openScanner(new ScanRequest(scope.tableIds(), scope.getRangeSet(), lowestMinStamp, afterKey));
+    }
+
+    /** Moves to the next row and returns whether there is one. */
+    boolean next() throws StorageException {
+        isFirstRow = false;
+        while (!isExhausted) {
+            if (!isInPartition) {
+                enterNextPartition();
+            } else if (!scanner.nextRow()) {
+                isInPartition = false;
+            } else if (selectAtoms(scanner.getRow())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    PartitionKey getPartitionKey() {
+        return scanner.getPartitionKey();
+    }
+
+    RowCursor getRow() {
+        return row;
+    }
+
+    /** Returns whether the current row is the first selected one of its partition. */
+    boolean isFirstRow() {
+        return isFirstRow;
+    }
+
+    long computeRowHash() {
+        return Bytes.combineHashes(partitionHash, Bytes.computeHash(row.array(), row.rowOffset(), row.rowLength()));
+    }
+
+    @Override
+    public void close() {
+        scanner.close();
+    }
+
+    private void enterNextPartition() throws StorageException {
+        if (!scanner.nextPartition()) {
+            isExhausted = true;
+            return;
+        }
+        PartitionKey key = scanner.getPartitionKey();
+        PartitionKey partition = scope.partition();
+        int order = partition == null ? 0 : key.compareTo(partition);
+        isExhausted = order > 0;
+        isInPartition = order == 0;
+        isFirstRow = true;
+        partitionHash = Bytes.computeHash(key.bytes()) + key.tableId();
+        minStamp = scope.minStamps()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
+    }
+
+    private boolean selectAtoms(RowCursor storedRow) {
+        if (minStamp == lowestMinStamp && scope.garbage() == null) {
+            row = storedRow;
+            return true;
+        }
+        filteredRows.output().clear();
+        filteredRows.copyRow(storedRow, atomFilter);
+        row = filteredRow.reset(
+                filteredRows.output().array(), 0, filteredRows.output().length());
+        return row.next();
+    }
+
+    private boolean isSelected(AtomCursor atom) {
+        TransferScope.Garbage garbage = scope.garbage();
+        return atom.stamp() > minStamp && (garbage == null || !isGarbage(atom, garbage));
+    }
+
+    private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {
+        long latestMicros =
+                Math.max(Math.max(atom.stamp(), atom.timestamp()), TimeUnit.SECONDS.toMicros(atom.expirySeconds()));
+        return (atom.kind() != AtomKind.PLAIN && latestMicros <= garbage.horizonMicros())
+                || garbage.droppedColumnIds().contains(atom.columnId());
+    }
+}

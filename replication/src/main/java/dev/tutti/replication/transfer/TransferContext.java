@@ -1,0 +1,53 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.runtime.BackgroundScheduler;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.storage.StorageEngine;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+
+/** What both ends of a transfer use on their shard. */
+public record TransferContext(
+        TransferSettings settings,
+        EventLoop loop,
+        Rpc rpc,
+        StorageEngine storage,
+        BackgroundScheduler scheduler,
+        int rangeCount,
+        TransferCounters counters) {
+    /** Runs a slice off the loop. It is paced unless a client waits for it. */
+    <T> CompletableFuture<T> runBlocking(Purpose purpose, Callable<T> slice) {
+        return purpose == Purpose.READ_REPAIR
+                ? loop.submitBlocking(WorkClass.READ, slice)
+                : scheduler.runBlocking(getJobKind(purpose), slice);
+    }
+
+    /** Runs a slice on the loop. It is paced unless a client waits for it. */
+    <T> CompletableFuture<T> runOnLoop(Purpose purpose, Callable<T> slice) {
+        if (purpose != Purpose.READ_REPAIR) {
+            return scheduler.runOnLoop(getJobKind(purpose), slice);
+        }
+        try {
+            return CompletableFuture.completedFuture(slice.call());
+        } catch (Exception e) {
+            return CompletableFuture.failedFuture(e);
+        }
+    }
+
+    void recordScannedBytes(Purpose purpose, long byteCount) {
+        if (purpose != Purpose.AUDIT) {
+            counters.scannedBytes += byteCount;
+        }
+    }
+
+    private static JobKind getJobKind(Purpose purpose) {
+        return switch (purpose) {
+            case READ_REPAIR, REPAIR -> JobKind.REPAIR;
+            case FILL -> JobKind.MOVE;
+            case AUDIT -> JobKind.AUDIT;
+        };
+    }
+}

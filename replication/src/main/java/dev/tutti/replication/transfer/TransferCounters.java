@@ -1,0 +1,30 @@
+package dev.tutti.replication.transfer;
+
+/** Totals of one shard's transfers. Confined to the shard's event loop. */
+public final class TransferCounters {
+    long scannedBytes;
+    long sentRowBytes;
+    long sentDigestBytes;
+    long receivedRowCount;
+
+    /** Returns the row bytes read from storage, the audit excluded. */
+    public long getScannedBytes() {
+        return scannedBytes;
+    }
+
+    public long getSentRowBytes() {
+        return sentRowBytes;
+    }
+
+    public long getSentDigestBytes() {
+        return sentDigestBytes;
+    }
+
+    public long getReceivedRowCount() {
+        return receivedRowCount;
+    }
+
+    public void addSentDigestBytes(long byteCount) {
+        sentDigestBytes += byteCount;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.runtime.RpcMethod;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of an open transfer. The receiver has one request in flight, so it alone sets the pace. */
+final class TransferProtocol {
+    /**
+     * Asks for the rows of the summarized page that the receiver lacks.
+     *
+     * @param differingLeaves as {@link java.util.BitSet#toByteArray}
+     * @param knownHashes the ascending hashes of the receiver's rows in those leaves
+     */
+    record PageRequest(long sessionId, int pageIndex, byte[] differingLeaves, long[] knownHashes) {}
+
+    /** @param next the summary of the following page, or null after the last */
+    record PageResponse(RowBatch rows, @Nullable PageSummary next) {}
+
+    /** @param isComplete whether the receiver has durably applied every page */
+    record CloseRequest(long sessionId, boolean isComplete) {}
+
+    static final RpcMethod<PageRequest, PageResponse> FETCH_PAGE =
+            new RpcMethod<>("transfer.page", PageRequest.class, PageResponse.class);
+
+    static final RpcMethod<CloseRequest, Boolean> CLOSE =
+            new RpcMethod<>("transfer.close", CloseRequest.class, Boolean.class);
+
+    private TransferProtocol() {}
+}

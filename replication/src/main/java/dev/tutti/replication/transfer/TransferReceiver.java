@@ -1,0 +1,132 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
+import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
+import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
+import dev.tutti.replication.transfer.TransferSource.OpenedSession;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pulls one opened session: compares each page with the local rows, fetches the rows that differ, and applies them
+ * while the next page is fetched. Confined to the shard's event loop.
+ */
+public final class TransferReceiver {
+    private final TransferContext context;
+    private final Endpoint source;
+    private final Purpose purpose;
+    private final long sessionId;
+    private final ScopedScanner scanner;
+    private final PageComparator comparator;
+    private final RowImporter importer;
+
+    private PageSummary summary;
+    private int pageIndex;
+    private CompletableFuture<Void> runningImport = CompletableFuture.completedFuture(null);
+    private long sourceRowCount;
+    private long receivedRowCount;
+    private long receivedBytes;
+
+    /** The caller must call {@link #run}, which releases the resources that this acquires. */
+    public TransferReceiver(
+            TransferContext context, Endpoint source, TransferScope scope, OpenedSession session, ImportGuard guard) {
+        this.context = context;
+        this.source = source;
+        purpose = scope.purpose();
+        sessionId = session.sessionId();
+        summary = session.firstPage();
+        scanner = new ScopedScanner(context, scope);
+        comparator = new PageComparator(scanner);
+        importer = new RowImporter(context, scope, guard);
+    }
+
+    /** Applies rows that arrived without a session. The future completes like that of {@link #run}. */
+    public static CompletableFuture<Void> applyBatch(
+            TransferContext context, TransferScope scope, RowBatch rows, ImportGuard guard) {
+        var importer = new RowImporter(context, scope, guard);
+        CompletableFuture<Void> result = CompletableFuture.completedFuture(rows)
+                .thenCompose(batch -> importer.apply(batch, false))
+                .thenCompose(_ -> importer.finish());
+        return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
+    }
+
+    /**
+     * Succeeds once this shard durably has every atom of the session, or one that supersedes it. After the future has
+     * completed either way, no further row becomes visible.
+     */
+    public CompletableFuture<Void> run() {
+        CompletableFuture<Void> result = Futures.repeatWhile(context.loop(), this::pullPage)
+                .thenCompose(_ -> runningImport)
+                .thenCompose(_ -> importer.finish());
+        return result.exceptionallyCompose(_ -> runningImport.exceptionally(_ -> null))
+                .thenCompose(_ -> {
+                    scanner.close();
+                    context.recordScannedBytes(purpose, comparator.getScannedBytes());
+                    var request = new CloseRequest(sessionId, !result.isCompletedExceptionally());
+                    // If the request is lost, the source ends the session after its timeout.
+                    var _ = context.rpc().call(source, TransferProtocol.CLOSE, request, getTimeoutNanos());
+                    return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
+                });
+    }
+
+    /** Returns how many rows the source had in the pages so far. */
+    public long getSourceRowCount() {
+        return sourceRowCount;
+    }
+
+    public long getReceivedRowCount() {
+        return receivedRowCount;
+    }
+
+    /** Returns the uncompressed size of the rows received so far. */
+    public long getReceivedBytes() {
+        return receivedBytes;
+    }
+
+    private CompletableFuture<Boolean> pullPage() {
+        PageSummary page = summary;
+        if (page.rowCount() == 0) {
+            return CompletableFuture.completedFuture(false);
+        }
+        sourceRowCount += page.rowCount();
+        comparator.beginPage(page);
+        return comparePage(page, pageIndex++)
+                .thenCompose(this::fetchRows)
+                .thenCompose(response -> runningImport.thenApply(_ -> startImport(page, response)));
+    }
+
+    private CompletableFuture<PageRequest> comparePage(PageSummary page, int index) {
+        int sliceBytes = 2 * context.settings().pageBytes();
+        return context.runBlocking(
+                        purpose,
+                        () -> comparator.hashRows(page, sliceBytes)
+                                ? Optional.<PageRequest>empty()
+                                : Optional.of(comparator.createRequest(sessionId, index, page)))
+                .thenCompose(request ->
+                        request.map(CompletableFuture::completedFuture).orElseGet(() -> comparePage(page, index)));
+    }
+
+    private CompletableFuture<PageResponse> fetchRows(PageRequest request) {
+        context.counters().sentDigestBytes +=
+                request.differingLeaves().length + (long) Long.BYTES * request.knownHashes().length;
+        return context.rpc().call(source, TransferProtocol.FETCH_PAGE, request, getTimeoutNanos());
+    }
+
+    /** Returns whether another page follows. */
+    private boolean startImport(PageSummary page, PageResponse response) {
+        receivedRowCount += response.rows().rowCount();
+        receivedBytes += response.rows().sizeBytes();
+        runningImport = importer.apply(response.rows(), page.endsInsidePartition());
+        if (response.next() == null) {
+            return false;
+        }
+        summary = response.next();
+        return true;
+    }
+
+    private long getTimeoutNanos() {
+        return context.settings().timeout().toNanos();
+    }
+}

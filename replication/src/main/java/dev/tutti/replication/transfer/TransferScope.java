@@ -1,0 +1,37 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.data.PartitionKey;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the atoms that a transfer compares. Both ends scan the same scope.
+ *
+ * @param ranges ascending
+ * @param minStamps per index of ranges: only atoms with a greater stamp are selected. There is no upper bound, or an
+ *     atom that a later one has overwritten would escape.
+ * @param partition if not null, the only partition that is selected
+ * @param garbage if not null, what to leave out because compaction may have removed it from only one end
+ */
+public record TransferScope(
+        Purpose purpose,
+        List<Integer> tableIds,
+        int[] ranges,
+        long[] minStamps,
+        @Nullable PartitionKey partition,
+        @Nullable Garbage garbage) {
+    /** The dead atoms whose stamp, timestamp and expiry are at or below horizonMicros, and dropped columns. */
+    public record Garbage(long horizonMicros, List<Integer> droppedColumnIds) {}
+
+    public TransferScope withMinStamps(long[] newMinStamps) {
+        return new TransferScope(purpose, tableIds, ranges, newMinStamps, partition, garbage);
+    }
+
+    BitSet getRangeSet() {
+        var rangeSet = new BitSet();
+        Arrays.stream(ranges).forEach(rangeSet::set);
+        return rangeSet;
+    }
+}

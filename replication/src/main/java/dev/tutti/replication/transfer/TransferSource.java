@@ -1,0 +1,161 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
+import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
+import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** Serves the transfers that peers pull from this shard. Confined to the shard's event loop. */
+public final class TransferSource {
+    /** The first page of a session that a {@link TransferReceiver} can now pull. */
+    public record OpenedSession(long sessionId, PageSummary firstPage) {}
+
+    private final TransferContext context;
+    private final Map<Long, Session> sessions = new HashMap<>();
+
+    public TransferSource(TransferContext context) {
+        this.context = context;
+    }
+
+    public void start() {
+        context.rpc().register(TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
+        context.rpc().register(TransferProtocol.CLOSE, (_, request) -> close(request));
+    }
+
+    /**
+     * Opens a session over everything that is visible now.
+     *
+     * @param isValid checked after each page is read; false ends the session with a failure
+     * @param completionListener runs when the receiver reports that it has applied every page
+     */
+    public CompletableFuture<OpenedSession> open(
+            TransferScope scope, BooleanSupplier isValid, Runnable completionListener) {
+        int maxSessionCount = context.settings().maxSessionCount();
+        if (sessions.size() >= maxSessionCount) {
+            return CompletableFuture.failedFuture(
+                    new TransferException("the source already serves maxSessionCount=" + maxSessionCount));
+        }
+        var session = new Session(context.loop().getRandom().nextLong(), scope, isValid, completionListener);
+        sessions.put(session.id, session);
+        session.scheduleExpiry();
+        return session.runSlice(session.page::readNext).thenApply(summary -> {
+            session.recordPage(summary);
+            return new OpenedSession(session.id, summary);
+        });
+    }
+
+    private CompletableFuture<PageResponse> fetchPage(PageRequest request) {
+        Session session = sessions.get(request.sessionId());
+        return session == null
+                ? CompletableFuture.failedFuture(new TransferException("the session has ended"))
+                : session.fetchPage(request);
+    }
+
+    private CompletableFuture<Boolean> close(CloseRequest request) {
+        Session session = sessions.get(request.sessionId());
+        if (session != null) {
+            session.close();
+            if (request.isComplete()) {
+                session.completionListener.run();
+            }
+        }
+        return CompletableFuture.completedFuture(session != null);
+    }
+
+    private final class Session {
+        private final long id;
+        private final Purpose purpose;
+        private final BooleanSupplier isValid;
+        private final Runnable completionListener;
+        private final ScopedScanner scanner;
+        private final Page page;
+        private CompletableFuture<?> runningSlice = CompletableFuture.completedFuture(null);
+        private CompletableFuture<PageResponse> lastResponse = new CompletableFuture<>();
+        private int nextPageIndex;
+        private boolean hasNextPage;
+
+        Session(long id, TransferScope scope, BooleanSupplier isValid, Runnable completionListener) {
+            this.id = id;
+            this.isValid = isValid;
+            this.completionListener = completionListener;
+            purpose = scope.purpose();
+            scanner = new ScopedScanner(context, scope);
+            page = new Page(scanner, context.settings().pageBytes(), purpose);
+        }
+
+        CompletableFuture<PageResponse> fetchPage(PageRequest request) {
+            if (request.pageIndex() == nextPageIndex - 1) {
+                return lastResponse;
+            }
+            if (request.pageIndex() != nextPageIndex) {
+                return CompletableFuture.failedFuture(new TransferException(
+                        "pageIndex=" + request.pageIndex() + " is not nextPageIndex=" + nextPageIndex));
+            }
+            nextPageIndex++;
+            scheduleExpiry();
+            boolean readsNextPage = hasNextPage;
+            lastResponse = runSlice(() -> new PageResponse(
+                            page.selectRows(BitSet.valueOf(request.differingLeaves()), request.knownHashes()),
+                            readsNextPage ? page.readNext() : null))
+                    .thenApply(this::recordResponse);
+            return lastResponse;
+        }
+
+        private PageResponse recordResponse(PageResponse response) {
+            if (response.rows().rowCount() > 0) {
+                context.counters().sentRowBytes += response.rows().compressed().length;
+            }
+            if (response.next() != null) {
+                recordPage(response.next());
+            }
+            return response;
+        }
+
+        void recordPage(PageSummary summary) {
+            hasNextPage = summary.end() != null;
+            context.recordScannedBytes(purpose, page.getSizeBytes());
+            context.counters().sentDigestBytes += (long) Long.BYTES * summary.leafSums().length;
+        }
+
+        <T> CompletableFuture<T> runSlice(Callable<T> slice) {
+            CompletableFuture<T> result = context.runBlocking(purpose, slice);
+            runningSlice = result;
+            return result.thenApply(value -> {
+                        if (!isValid.getAsBoolean()) {
+                            throw new TransferException("the source's ranges changed during the transfer");
+                        }
+                        return value;
+                    })
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            close();
+                        }
+                    });
+        }
+
+        /** Closes the session unless another request arrives in time. */
+        void scheduleExpiry() {
+            int pageIndex = nextPageIndex;
+            long sessionId = id;
+            context.loop().schedule(2 * context.settings().timeout().toNanos(), () -> expire(sessionId, pageIndex));
+        }
+
+        void close() {
+            if (sessions.remove(id) != null) {
+                var _ = runningSlice.whenComplete((_, _) -> scanner.close());
+            }
+        }
+    }
+
+    private void expire(long sessionId, int pageIndex) {
+        Session session = sessions.get(sessionId);
+        if (session != null && session.nextPageIndex == pageIndex) {
+            session.close();
+        }
+    }
+}
