@@ -102,6 +102,11 @@ public final class DataNode {
                 controller.getShare())));
     }
 
+    /** See {@link dev.tutti.replication.convergence.Convergence#waitUntilReadable}. */
+    public CompletableFuture<?> waitUntilReadable() {
+        return callOnShards(shard -> shard.context().convergence().waitUntilReadable());
+    }
+
     public CompletableFuture<?> flush() {
         return callOnShards(shard -> shard.context().storage().flush());
     }

@@ -238,6 +238,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
+        var _ = CompletableFuture.anyOf(services.dataNode().waitUntilReadable(), stopRequest)
+                .join();
         openClientPort(services);
         while (!awaitStopRequest(RELOAD_INTERVAL)) {
             stack.getTls().reloadCertificates();

@@ -53,7 +53,7 @@ public final class Layouts {
                 new NodeSettings(
                         createClusterSettings(rangeCount, probeInterval),
                         _ -> storage,
-                        ConvergenceSettings.DEFAULT,
+                        ConvergenceSettings.createTiny(MAX_CLOCK_OFFSET),
                         request));
     }
 
@@ -62,7 +62,7 @@ public final class Layouts {
         var settings = new NodeSettings(
                 createClusterSettings(8, Duration.ofMillis(200)),
                 StorageSettings::createTiny,
-                ConvergenceSettings.DEFAULT,
+                ConvergenceSettings.createTiny(MAX_CLOCK_OFFSET),
                 RequestSettings.DEFAULT);
         return new ClusterLayout(nodeCount, RACK_COUNT, 1, replicationFactor, graceSeconds, DISK_LATENCY, settings);
     }

@@ -224,7 +224,7 @@ public final class ConvergenceService implements Convergence {
         advance();
         readiness.reportFills();
         fillProgress.update(table, context.getNowNanos());
-        if (context.settings().enabled()) {
+        if (context.settings().isEnabled()) {
             auditor.startStepIfDue();
         }
     }
@@ -261,7 +261,7 @@ public final class ConvergenceService implements Convergence {
     private void advance() {
         rounds.startRequestedRounds();
         discarder.startDiscards();
-        pulls.startPulls(context.settings().enabled() || waiters.isRepairRequested());
+        pulls.startPulls(context.settings().isEnabled() || waiters.isRepairRequested());
         readiness.promoteReplicas();
         waiters.completeWaiters();
     }

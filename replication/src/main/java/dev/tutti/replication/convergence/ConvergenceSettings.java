@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The settings of anti-entropy. All nodes of a cluster should use the same tickInterval.
  *
- * @param enabled if false, rows are pulled only for ranges that are not ready, for moves, for reads and on command
+ * @param isEnabled if false, rows are pulled only for ranges that are not ready, for moves, for reads and on command
  * @param tickInterval the period of seals, and the span of stamps that share a sum. Rounds with a peer run every tick
  *     while a range waits for them, every second tick under writes, and every eighth tick otherwise.
  * @param sealMargin how far the seal trails the clock, and so the longest that a write or hint may be in flight
@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param auditPeriod the time in which the audit compares all data once
  */
 public record ConvergenceSettings(
-        boolean enabled,
+        boolean isEnabled,
         Duration tickInterval,
         Duration sealMargin,
         Duration maxClockOffset,
@@ -63,7 +63,7 @@ public record ConvergenceSettings(
     /** Returns these settings with a seal margin that exceeds the offset by as much as before. */
     public ConvergenceSettings withMaxClockOffset(Duration newOffset) {
         Duration newMargin = sealMargin.minus(maxClockOffset).plus(newOffset);
-        return new ConvergenceSettings(enabled, tickInterval, newMargin, newOffset, auditPeriod, transfer);
+        return new ConvergenceSettings(isEnabled, tickInterval, newMargin, newOffset, auditPeriod, transfer);
     }
 
     long getTickNanos() {

@@ -9,6 +9,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Batches the links that rounds could not advance into pulls, one at a time per range. Recent differences, backlogs
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * shard's event loop.
  */
 final class PullScheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PullScheduler.class);
     private static final int MAX_PULLS_PER_LANE = 2;
     private static final int MAX_BATCH_RANGE_COUNT = 1024;
     private static final int MAX_BATCH_GROWTH = 4;
@@ -180,6 +183,15 @@ final class PullScheduler {
                     links.forEach(link -> link.replica.isBusy = false);
                     if (failure == null) {
                         recordPull(links, response, localTotals);
+                        LOGGER.debug(
+                                "{} pull of {} ranges from range {} of {} up to stamp {}: received {} of {} rows",
+                                kind,
+                                links.size(),
+                                links.getFirst().replica.range,
+                                peer.endpoint,
+                                response.stamp(),
+                                pull.getReceivedRowCount(),
+                                pull.getSourceRowCount());
                         resizeBatch(lane, links.size(), pull.getSourceRowCount());
                     } else {
                         recordFailure(lane, peer, failure);
@@ -229,6 +241,7 @@ final class PullScheduler {
 
     private void recordFailure(Lane lane, Peer peer, Throwable failure) {
         peer.lastFailure = ConvergenceContext.describeTransientFailure(failure);
+        LOGGER.debug("pull from {} failed: {}", peer.endpoint, peer.lastFailure);
         peer.isRoundRequested = true;
         lane.batchRangeCount = Math.max(1, lane.batchRangeCount / 2);
         delayPulls(peer);

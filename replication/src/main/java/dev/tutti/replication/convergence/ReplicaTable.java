@@ -18,9 +18,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A shard's replicas and peers, kept in step with the metadata. Confined to the shard's event loop. */
 final class ReplicaTable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaTable.class);
+
     private final ConvergenceContext context;
     private final int nodeId;
     private final int shardCount;
@@ -135,6 +139,11 @@ final class ReplicaTable {
             resetLinks(replica);
         }
         if (!selected.isEmpty()) {
+            LOGGER.warn(
+                    "Shard {} rebuilds {} ranges, because {}",
+                    context.rpc().getLocalEndpoint(),
+                    selected.size(),
+                    cause);
             indexLinks();
         }
         return selected.size();

@@ -89,7 +89,10 @@ public record Configuration(
         return new NodeSettings(
                 cluster,
                 rangeCount -> bindStorage(new SettingsBinder(values), memory, rangeCount),
-                binder.bind("anti_entropy.", ConvergenceSettings.DEFAULT),
+                binder.bind(
+                        "anti_entropy.",
+                        ConvergenceSettings.DEFAULT.withMaxClockOffset(cluster.maxClockOffset()),
+                        "maxClockOffset"),
                 requests);
     }
 
