@@ -53,8 +53,20 @@ public final class Layouts {
                 new NodeSettings(
                         createClusterSettings(rangeCount, probeInterval),
                         _ -> storage,
-                        ConvergenceSettings.createTiny(MAX_CLOCK_OFFSET),
+                        drawConvergenceSettings(random),
                         request));
+    }
+
+    /** The audit never starts by itself, so that it cannot hide a faulty round. */
+    private static ConvergenceSettings drawConvergenceSettings(RandomGenerator random) {
+        ConvergenceSettings tiny = ConvergenceSettings.createTiny(MAX_CLOCK_OFFSET);
+        return new ConvergenceSettings(
+                true,
+                Duration.ofMillis(drawOne(random, 100, 200, 400)),
+                MAX_CLOCK_OFFSET.plusMillis(drawOne(random, 50, 400, 1_000)),
+                MAX_CLOCK_OFFSET,
+                tiny.auditPeriod(),
+                tiny.transfer());
     }
 
     /** Returns a small cluster for scripted scenarios. */
