@@ -50,6 +50,8 @@ final class TestClient implements ClientChannel {
     static final int QUORUM = ProtocolConstants.ConsistencyLevel.QUORUM;
 
     private static final int HEADER_LENGTH = 9;
+    private static final Lz4Compressor LZ4 = new Lz4Compressor(new DefaultDriverContext(
+            new DefaultDriverConfigLoader(), ProgrammaticArguments.builder().build()));
 
     private final Simulation simulation;
     private final EventLoop loop;
@@ -71,8 +73,7 @@ final class TestClient implements ClientChannel {
     }
 
     void enableCompression() {
-        codec = createCodec(new Lz4Compressor(new DefaultDriverContext(
-                new DefaultDriverConfigLoader(), ProgrammaticArguments.builder().build())));
+        codec = createCodec(LZ4);
     }
 
     CqlConnection getConnection() {

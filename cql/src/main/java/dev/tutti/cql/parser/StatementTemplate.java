@@ -72,7 +72,10 @@ public record StatementTemplate(String text, List<Literal> literals) {
             boolean isComment = first == '/' || (first == '-' && getChar(statement, start + 1) == '-');
             return isComment || "?$_".indexOf(first) >= 0 || first > '~' ? -1 : start + 1;
         }
-        int end = isUuid(statement, start) ? start + UUID_LENGTH : start + 1;
+        if (isUuid(statement, start)) {
+            return start + UUID_LENGTH;
+        }
+        int end = start + 1;
         while (isWordCharacter(getChar(statement, end)) || (isNumber && getChar(statement, end) == '.')) {
             end++;
         }
@@ -91,7 +94,7 @@ public record StatementTemplate(String text, List<Literal> literals) {
             return null;
         }
         if (startsWithWord(statement, start, "0x")) {
-            return Kind.HEX;
+            return statement.substring(start + 2, end).chars().allMatch(HexFormat::isHexDigit) ? Kind.HEX : null;
         }
         Kind kind = Kind.INTEGER;
         for (int index = start + 1; index < end; index++) {
