@@ -12,6 +12,7 @@ import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
 import java.io.PrintWriter;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -22,6 +23,11 @@ final class StatusPrinter {
 
     private static final List<String> MEASUREMENT_HEADERS =
             List.of("requests/s", "p99", "repair lag", "hints", "tombstones", "data");
+
+    /** Comparing lengths first puts 10.0.0.9 before 10.0.0.10. */
+    private static final Comparator<MemberStatus> NODE_ORDER = Comparator.comparing(MemberStatus::rack)
+            .thenComparingInt(node -> node.address().length())
+            .thenComparing(MemberStatus::address);
 
     private StatusPrinter() {}
 
@@ -89,7 +95,7 @@ final class StatusPrinter {
 
     private static void printNodes(List<MemberStatus> nodes, PrintWriter output) {
         var table = new TextTable(concatenate(List.of("node", "rack", "state", "owns"), MEASUREMENT_HEADERS));
-        for (MemberStatus node : nodes) {
+        for (MemberStatus node : nodes.stream().sorted(NODE_ORDER).toList()) {
             var identity = List.of(node.address(), node.rack(), describeState(node), formatPercent(node.ownership()));
             table.addRow(concatenate(identity, formatMeasurements(node)).toArray());
         }

@@ -58,6 +58,10 @@ record NodeLauncher(ClusterLayout layout, boolean isDetached) {
         if (layout.cpuLists().isEmpty()) {
             int processorCount = Runtime.getRuntime().availableProcessors();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount / layout.nodeCount()));
+            if (processorCount < layout.nodeCount()) {
+                // With less than a processor each, the optimizing compiler would compete with requests for minutes.
+                options.add("-XX:TieredStopAtLevel=1");
+            }
         }
         options.add(environment.getOrDefault(JAVA_OPTIONS_VARIABLE, ""));
         environment.put(JAVA_OPTIONS_VARIABLE, String.join(" ", options));

@@ -10,7 +10,7 @@ import org.jline.utils.AttributedString;
 
 /** A table with aligned columns for a terminal. Columns of numbers are aligned to the right. */
 public final class TextTable {
-    private static final Pattern NUMBER = Pattern.compile("null|-|-?[0-9][0-9,.]*( ?[a-zA-Z%/]{1,5})?");
+    private static final Pattern NUMBER = Pattern.compile("null|-|-?[0-9][0-9,]*(\\.[0-9]+)?( ?[a-zA-Z%/]{1,5})?");
     private static final Pattern CONTROL_CHARACTER = Pattern.compile("\\p{Cc}");
 
     private final List<String> headers;
