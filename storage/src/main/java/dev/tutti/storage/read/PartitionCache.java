@@ -33,7 +33,10 @@ public final class PartitionCache {
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int CAPACITY_BYTES_PER_SLOT = 192;
     private static final int SLOT_BYTES = 12;
-    private static final int MIN_SLOT_COUNT = 4;
+
+    /** Leaves a free slot, at which probes end, even just before an eviction. */
+    private static final int MIN_SLOT_COUNT = 16;
+
     private static final int MAX_SLOT_COUNT = 1 << 28;
 
     /** The hand visits runs of slots in a scattered order; a linear sweep would leave the slots ahead of it dense. */

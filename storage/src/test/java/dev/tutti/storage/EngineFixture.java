@@ -1,0 +1,179 @@
+package dev.tutti.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.simulation.ImmediateBackgroundScheduler;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.core.simulation.SimulatedMachine;
+import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.storage.engine.LsmEngine;
+import dev.tutti.storage.rows.KeySelection;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** An engine on a simulated machine, with operations that run the simulation until they complete. */
+final class EngineFixture {
+    static final int RANGE_COUNT = 16;
+    static final Path DIRECTORY = Path.of("/data/shard-0");
+    static final BitSet ALL_RANGES = KeySelection.createAllRanges(RANGE_COUNT);
+
+    final Simulation simulation;
+    final SimulatedMachine machine;
+    final SimulatedDisk disk;
+    RetentionPolicy policy = RetentionPolicy.RETAIN_ALL;
+    StorageEngine engine;
+
+    private final StorageSettings settings;
+
+    EngineFixture() {
+        this(1, StorageSettings.createTiny(RANGE_COUNT));
+    }
+
+    EngineFixture(long seed, StorageSettings settings) {
+        this.settings = settings;
+        simulation = new Simulation(seed);
+        machine = simulation.addMachine("127.0.11.1");
+        disk = machine.getDisk();
+        engine = await(openEngine());
+    }
+
+    /** Returns tiny settings, but with a memtable and a log that only an explicit flush empties. */
+    static StorageSettings createManualFlushSettings() {
+        return new StorageSettings(
+                RANGE_COUNT, 64 << 20, 4096, 2048, 256, 32 << 10, 64 << 20, 8 << 20, 0, 0, 500_000_000);
+    }
+
+    /** Starts a process, after the previous one has ended. */
+    CompletableFuture<StorageEngine> openEngine() {
+        SimulatedProcess process = machine.startProcess();
+        EventLoop loop = process.getLoop(0);
+        return LsmEngine.open(
+                        DIRECTORY, loop, process.getFileSystem(), new ImmediateBackgroundScheduler(loop), settings)
+                .thenApply(opened -> {
+                    opened.setRetentionPolicySource(() -> policy);
+                    engine = opened;
+                    return opened;
+                });
+    }
+
+    void restartAfterPowerLoss() {
+        machine.losePower();
+        await(openEngine());
+    }
+
+    <T> T await(CompletableFuture<T> future) {
+        return simulation.await(future);
+    }
+
+    /** Waits for admission, and returns the future of the write's durability. */
+    CompletableFuture<Void> startWrite(Mutation mutation) {
+        var result = new CompletableFuture<Void>();
+        simulation.runUntil(() -> engine.write(mutation, WriteCallback.completing(result)) == WriteAdmission.ACCEPTED);
+        return result;
+    }
+
+    void write(Mutation mutation) {
+        await(startWrite(mutation));
+    }
+
+    /** Writes the mutations and flushes them to a file. */
+    void writeFile(List<Mutation> mutations) {
+        mutations.forEach(mutation -> assertThat(startWrite(mutation)).isNotCompletedExceptionally());
+        await(engine.flush());
+    }
+
+    /** Returns an ingest of the mutations, which are in key order, that is not committed yet. */
+    Ingest stage(List<Mutation> mutations) {
+        Ingest ingest = engine.beginIngest(ALL_RANGES);
+        try {
+            for (Mutation mutation : mutations) {
+                ingest.append(mutation.key(), mutation.rows(), 0, mutation.rows().length);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return ingest;
+    }
+
+    CompletableFuture<ReadResult> startRead(ReadCommand command) {
+        var result = new CompletableFuture<ReadResult>();
+        engine.read(command, new ReadCallback() {
+            @Override
+            public void onResult(ReadResult readResult) {
+                result.complete(readResult);
+            }
+
+            @Override
+            public void onFailure(StorageException failure) {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
+    }
+
+    static ReadCommand createFullRead(PartitionKey key) {
+        return new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, 0);
+    }
+
+    /** Returns the timestamps of the partition's live cells. */
+    List<Long> readTimestamps(PartitionKey key) {
+        var timestamps = new ArrayList<Long>();
+        for (RowCursor row = new RowCursor()
+                        .reset(await(startRead(createFullRead(key))).rows());
+                row.next(); ) {
+            for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
+                if (atom.isLive(0)) {
+                    timestamps.add(atom.timestamp());
+                }
+            }
+        }
+        return timestamps;
+    }
+
+    SortedMap<PartitionKey, byte[]> scanAll() throws StorageException {
+        return scan(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null));
+    }
+
+    SortedMap<PartitionKey, byte[]> scan(ScanRequest request) throws StorageException {
+        return drainScanner(engine.openScanner(request));
+    }
+
+    static SortedMap<PartitionKey, byte[]> drainScanner(PartitionScanner scanner) throws StorageException {
+        var partitions = new TreeMap<PartitionKey, byte[]>();
+        try (scanner) {
+            while (scanner.nextPartition()) {
+                var rows = new ByteWriter();
+                while (scanner.nextRow()) {
+                    RowCursor row = scanner.getRow();
+                    rows.writeBytes(row.array(), row.rowOffset(), row.rowLength());
+                }
+                assertThat(partitions.tailMap(scanner.getPartitionKey())).isEmpty();
+                partitions.put(scanner.getPartitionKey(), rows.toByteArray());
+            }
+        }
+        return partitions;
+    }
+
+    List<Path> listFiles(String namePrefix) {
+        return disk.listFiles().stream()
+                .filter(file -> file.getFileName().toString().startsWith(namePrefix))
+                .toList();
+    }
+}

@@ -1,0 +1,292 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.EngineFixture.RANGE_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.data.Tokens;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Runs random operations, concurrent with the engine's background work and with crashes, against an engine and a
+ * {@link ReferenceStore}. Times tie and arrive out of order, but never at or below the purge horizon.
+ */
+final class ModelRun {
+    private static final long SECOND = 1_000_000;
+    private static final int MAX_BACKDATING_SECONDS = 100;
+    private static final int TABLE_COUNT = 3;
+
+    private final RandomGenerator random;
+    private final EngineFixture fixture;
+    private final ReferenceStore model = new ReferenceStore(new TreeMap<>());
+    private final ArrayDeque<Mutation> unacknowledgedWrites = new ArrayDeque<>();
+    private final List<CompletableFuture<Void>> readChecks = new ArrayList<>();
+    private final int partitionCount;
+    private long nowMicros = 1000 * SECOND;
+    private long purgeHorizon = 0;
+
+    ModelRun(long seed) {
+        random = new SplittableRandom(seed);
+        partitionCount = random.nextInt(1, 40);
+        fixture = new EngineFixture(seed, createRandomSettings());
+        fixture.disk.setCacheMissProbability(random.nextDouble(0.3));
+    }
+
+    private StorageSettings createRandomSettings() {
+        return new StorageSettings(
+                RANGE_COUNT,
+                1024L << random.nextInt(7),
+                512L << random.nextInt(8),
+                512L << random.nextInt(8),
+                64 << random.nextInt(4),
+                4096 << random.nextInt(4),
+                32768L << random.nextInt(5),
+                64 << 10,
+                800_000,
+                0,
+                20_000_000);
+    }
+
+    void run(int stepCount) throws IOException {
+        for (int step = 0; step < stepCount; step++) {
+            nowMicros += random.nextInt(2) * SECOND;
+            runStep(random.nextInt(1000));
+            if (random.nextBoolean()) {
+                fixture.simulation.runFor(Duration.ofNanos(random.nextInt(2_000_000)));
+            }
+        }
+        readChecks.forEach(fixture::await);
+        fixture.await(fixture.engine.close());
+        assertThat(unacknowledgedWrites).isEmpty();
+        fixture.restartAfterPowerLoss();
+        assertThat(hasContent(model)).isTrue();
+    }
+
+    private void runStep(int choice) throws IOException {
+        if (choice < 550) {
+            startWrite();
+        } else if (choice < 900) {
+            startRead();
+        } else if (choice < 930) {
+            checkScan();
+        } else if (choice < 940) {
+            checkListing();
+        } else if (choice < 965) {
+            advanceHorizon();
+        } else if (choice < 975) {
+            ingest();
+        } else if (choice < 982) {
+            discard();
+        } else if (choice < 990) {
+            var _ = random.nextBoolean() ? fixture.engine.flush() : fixture.engine.compact();
+        } else {
+            crashAndRecover();
+        }
+    }
+
+    private PartitionKey chooseKey() {
+        return TestMutations.createKey(random.nextInt(TABLE_COUNT), random.nextInt(random.nextInt(partitionCount) + 1));
+    }
+
+    /** Each table's partition 0 is wide. */
+    private static int getRowCount(PartitionKey key) {
+        return key.equals(TestMutations.createKey(key.tableId(), 0)) ? 1000 : 6;
+    }
+
+    private Mutation createMutation() {
+        PartitionKey key = chooseKey();
+        long time = nowMicros - random.nextInt(MAX_BACKDATING_SECONDS) * SECOND;
+        return TestMutations.createRandom(random, key, getRowCount(key), time);
+    }
+
+    private void startWrite() {
+        Mutation mutation = createMutation();
+        var durability = new CompletableFuture<Void>();
+        if (fixture.engine.write(mutation, WriteCallback.completing(durability)) == WriteAdmission.ACCEPTED) {
+            unacknowledgedWrites.add(mutation);
+            // Applying the oldest write, whichever was acknowledged, also checks the order of callbacks.
+            var _ = durability.thenRun(() -> model.apply(unacknowledgedWrites.remove()));
+        }
+    }
+
+    private void startRead() {
+        PartitionKey key = chooseKey();
+        int[] bounds = random.ints(2L * random.nextInt(4), 0, getRowCount(key) + 1)
+                .sorted()
+                .toArray();
+        var slices = new ArrayList<RowSlice>();
+        for (int index = 0; index < bounds.length; index += 2) {
+            slices.add(TestMutations.createSlice(bounds[index], bounds[index + 1]));
+        }
+        slices.removeIf(RowSlice::isEmpty);
+        // The repaired stamp omits dead atoms, which the engine may have purged.
+        var command = new ReadCommand(
+                key,
+                random.nextInt(3) == 0 ? List.of(RowSlice.ALL) : slices,
+                random.nextBoolean(),
+                random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 20),
+                nowMicros / SECOND,
+                List.of(),
+                purgeHorizon);
+        ReadResult expected = model.read(command);
+        readChecks.add(fixture.startRead(command)
+                .thenAccept(actual ->
+                        assertThat(actual.rows()).as("rows of %s", key).isEqualTo(expected.rows())));
+    }
+
+    /** Returns whether no compaction may have purged the atom. */
+    private boolean isRetained(AtomCursor atom) {
+        return atom.isLive(purgeHorizon / SECOND) || atom.stamp() > purgeHorizon;
+    }
+
+    private BitSet chooseRanges() {
+        return BitSet.valueOf(new long[] {random.nextInt(1 << RANGE_COUNT)});
+    }
+
+    private List<Integer> chooseTables() {
+        return random.nextBoolean()
+                ? null
+                : random.ints(2, 0, TABLE_COUNT).boxed().toList();
+    }
+
+    private static Predicate<PartitionKey> createKeyFilter(Collection<Integer> tableIds, BitSet ranges) {
+        return key -> (tableIds == null || tableIds.contains(key.tableId()))
+                && ranges.get(Tokens.getRange(key.token(), RANGE_COUNT));
+    }
+
+    /** Since stamps equal timestamps here, no atom at or below the bound supersedes one above it. */
+    private void checkScan() throws StorageException {
+        long minStamp = random.nextBoolean() ? ScanRequest.ALL_STAMPS : nowMicros - random.nextInt(200) * SECOND;
+        PartitionKey afterKey = random.nextBoolean() ? null : chooseKey();
+        var request = new ScanRequest(chooseTables(), chooseRanges(), minStamp, afterKey);
+        Map<PartitionKey, byte[]> expected = model.select(
+                createKeyFilter(request.tableIds(), request.ranges())
+                        .and(key -> afterKey == null || key.compareTo(afterKey) > 0),
+                atom -> isRetained(atom) && atom.stamp() > minStamp);
+        assertThat(new ReferenceStore(fixture.scan(request)).select(_ -> true, this::isRetained))
+                .containsExactlyEntriesOf(expected);
+    }
+
+    private void checkListing() throws StorageException {
+        fixture.await(fixture.engine.awaitDurable());
+        PartitionKey first = chooseKey();
+        long lastToken = Math.max(first.token(), chooseKey().token());
+        PartitionKey afterKey = random.nextBoolean() ? null : first;
+        Predicate<PartitionKey> isSelected = key -> key.tableId() == first.tableId()
+                && key.token() <= lastToken
+                && key.compareTo(first) >= (afterKey == null ? 0 : 1);
+        List<PartitionKey> expected =
+                fixture.scanAll().keySet().stream().filter(isSelected).limit(3).toList();
+        assertThat(fixture.await(fixture.engine.listPartitions(first.tableId(), first.token(), lastToken, afterKey, 3)))
+                .isEqualTo(expected);
+    }
+
+    private void advanceHorizon() {
+        fixture.await(fixture.engine.awaitDurable());
+        purgeHorizon = nowMicros - MAX_BACKDATING_SECONDS * SECOND;
+        fixture.policy = new TestPolicy(purgeHorizon + random.nextInt(MAX_BACKDATING_SECONDS) * SECOND, purgeHorizon);
+    }
+
+    private void ingest() {
+        var mutationsByKey = new TreeMap<PartitionKey, Mutation>(Comparator.naturalOrder());
+        Stream.generate(this::createMutation)
+                .limit(10)
+                .forEach(mutation -> mutationsByKey.put(mutation.key(), mutation));
+        Ingest ingest = fixture.stage(List.copyOf(mutationsByKey.values()));
+        if (random.nextInt(4) == 0) {
+            ingest.abort();
+            return;
+        }
+        fixture.await(ingest.commit());
+        mutationsByKey.values().forEach(model::apply);
+    }
+
+    private void discard() {
+        List<Integer> tableIds = chooseTables();
+        BitSet ranges = chooseRanges();
+        long maxStamp = random.nextBoolean() ? Long.MAX_VALUE : nowMicros - random.nextInt(200) * SECOND;
+        int earlierWriteCount = unacknowledgedWrites.size();
+        ReferenceStore earlier = model.copy();
+        unacknowledgedWrites.forEach(earlier::apply);
+        CompletableFuture<Void> discard = fixture.engine.discard(tableIds, ranges, maxStamp);
+        for (int count = random.nextInt(4); count > 0; count--) {
+            startWrite();
+        }
+        List<Mutation> laterWrites =
+                unacknowledgedWrites.stream().skip(earlierWriteCount).toList();
+        fixture.await(discard);
+        fixture.await(fixture.engine.awaitDurable());
+        earlier.discard(createKeyFilter(tableIds, ranges), maxStamp);
+        laterWrites.forEach(earlier::apply);
+        model.replaceContent(earlier);
+    }
+
+    private void crashAndRecover() throws StorageException {
+        readChecks.forEach(fixture::await);
+        readChecks.clear();
+        long durablePosition = fixture.engine.getDurablePosition();
+        for (int count = random.nextInt(20); count > 0; count--) {
+            startWrite();
+        }
+        do {
+            crash();
+            var opening = fixture.openEngine();
+            if (random.nextInt(3) == 0) {
+                fixture.machine.losePowerAfter(random.nextInt(4));
+            }
+            fixture.simulation.runUntil(() -> opening.isDone() || !fixture.machine.isRunning());
+            fixture.disk.clearFaults();
+            assertThat(opening).isNotCompletedExceptionally();
+        } while (!fixture.machine.isRunning());
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.engine.getRecoveredPosition()).isGreaterThanOrEqualTo(durablePosition);
+        // Exactly a prefix of the unacknowledged writes survives.
+        while (!hasContent(model)) {
+            assertThat(unacknowledgedWrites)
+                    .as("writes that could explain the recovered content")
+                    .isNotEmpty();
+            model.apply(unacknowledgedWrites.remove());
+        }
+        unacknowledgedWrites.clear();
+    }
+
+    private void crash() {
+        if (fixture.machine.isRunning()) {
+            fixture.machine.losePowerAfter(random.nextInt(30));
+            fixture.simulation.tryRunUntil(() -> !fixture.machine.isRunning(), Duration.ofMillis(random.nextInt(20)));
+            fixture.disk.clearFaults();
+        }
+        if (fixture.machine.isRunning() && random.nextBoolean()) {
+            fixture.machine.killProcess();
+        } else if (fixture.machine.isRunning()) {
+            fixture.machine.losePower();
+        }
+    }
+
+    private boolean hasContent(ReferenceStore store) throws StorageException {
+        Map<PartitionKey, byte[]> actual = new ReferenceStore(fixture.scanAll()).select(_ -> true, this::isRetained);
+        Map<PartitionKey, byte[]> expected = store.select(_ -> true, this::isRetained);
+        return actual.keySet().equals(expected.keySet())
+                && actual.keySet().stream().allMatch(key -> Arrays.equals(actual.get(key), expected.get(key)));
+    }
+}
