@@ -1,0 +1,218 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.EngineFixture.ALL_RANGES;
+import static dev.tutti.storage.TestMutations.createInsert;
+import static dev.tutti.storage.TestMutations.createKey;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.simulation.SimulatedDisk.Image;
+import dev.tutti.storage.file.UnsupportedFormatException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DamageTest {
+    private static final int FRAME_BYTES = 4096;
+    private static final int PAYLOAD_OFFSET = 24;
+    private static final Path MANIFEST = EngineFixture.DIRECTORY.resolve("manifest");
+    private static final List<Mutation> MUTATIONS = IntStream.range(0, 300)
+            .mapToObj(partition -> createInsert(createKey(partition), 0, partition))
+            .toList();
+
+    private final EngineFixture fixture = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+
+    /** Loses power and rewrites the file; a null result deletes it. */
+    private void replaceFile(Path file, UnaryOperator<byte[]> change) {
+        fixture.machine.losePower();
+        Image image = fixture.disk.createImage();
+        var files = new TreeMap<>(image.files());
+        files.compute(file, (_, content) -> change.apply(content));
+        fixture.disk.restore(new Image(image.directories(), files));
+    }
+
+    private void flipLogBit(int position) {
+        fixture.disk.flipBit(fixture.listFiles("log-0").getFirst(), position);
+        fixture.restartAfterPowerLoss();
+    }
+
+    private void assertReportedUntilAcknowledged() {
+        assertThat(fixture.engine.getDamage().getRanges()).isEqualTo(ALL_RANGES);
+        fixture.await(fixture.engine.compact());
+        fixture.restartAfterPowerLoss();
+        assertThatThrownBy(() -> fixture.readTimestamps(createKey(0))).hasCauseInstanceOf(StorageException.class);
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+
+        fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        fixture.write(createInsert(createKey(1000), 0, 7));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.readTimestamps(createKey(1000))).containsExactly(7L);
+    }
+
+    @Test
+    void treatsCorruptLastFrameAsTornTail() throws StorageException {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+
+        flipLogBit(2 * FRAME_BYTES + PAYLOAD_OFFSET);
+
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.scanAll()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 9, 13, 17, PAYLOAD_OFFSET})
+    void reportsCorruptFrameBeforeAcknowledgedOneAndReplaysTheRest(int offsetInFrame) {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+
+        flipLogBit(FRAME_BYTES + offsetInFrame);
+
+        assertThat(fixture.engine.getDamage().isStateLost()).isTrue();
+        assertReportedUntilAcknowledged();
+        assertThat(fixture.readTimestamps(createKey(2))).containsExactly(2L);
+    }
+
+    @Test
+    void reportsCorruptLastWriteOfIdleLog() {
+        fixture.write(MUTATIONS.getFirst());
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        flipLogBit(PAYLOAD_OFFSET);
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-0", "log-1", "data-", "manifest"})
+    void reportsMissingFile(String namePrefix) {
+        damageFile(namePrefix, _ -> null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-0", "log-1", "data-", "manifest"})
+    void reportsTruncatedFile(String namePrefix) {
+        damageFile(namePrefix, content -> Arrays.copyOf(content, content.length / 3));
+    }
+
+    private void damageFile(String namePrefix, UnaryOperator<byte[]> change) {
+        fixture.writeFile(MUTATIONS.subList(0, 10));
+        MUTATIONS.subList(10, 20).forEach(fixture::write);
+        replaceFile(fixture.listFiles(namePrefix).getFirst(), change);
+        fixture.await(fixture.openEngine());
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @Test
+    void readsSecondCopyOfCorruptManifest() throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        fixture.disk.flipBit(MANIFEST, 10);
+
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() {
+        replaceFile(MANIFEST, content -> {
+            byte[] changed = content.clone();
+            Bytes.putInt(changed, 4, 2);
+            Bytes.putInt(changed, 0, Bytes.computeChecksum(changed, 4, changed.length / 2 - 4));
+            return changed;
+        });
+
+        assertThatThrownBy(() -> fixture.await(fixture.openEngine()))
+                .hasCauseInstanceOf(UnsupportedFormatException.class)
+                .hasMessageContaining("format version 2");
+    }
+
+    @Test
+    void reportsOnlyRangesOfCorruptBlockAndIgnoresOutdatedAcknowledgement() {
+        var reports = new ArrayList<DamageReport>();
+        fixture.engine.setDamageListener(reports::add);
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.flipBit(file, 10);
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+        fixture.simulation.runUntil(() -> !reports.isEmpty());
+        assertThat(reports.getFirst().getRanges().stream()).containsExactly(0);
+
+        fixture.disk.flipBit(file, fixture.disk.readFile(file).length / 2);
+        assertThatThrownBy(() -> fixture.await(fixture.engine.compact())).hasMessageContaining("unreadable");
+        fixture.await(fixture.engine.acknowledgeDamage(reports.getFirst()));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.engine.getDamage().getRanges())
+                .isEqualTo(reports.get(1).getRanges());
+    }
+
+    /** Whatever bytes of a sorted file change, a partition is either right or in a reported range. */
+    @Test
+    void neverLosesPartitionSilentlyWhenFileIsFuzzed() throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        Image intactImage = fixture.disk.createImage();
+        var random = new SplittableRandom(1);
+        for (int round = 0; round < 300; round++) {
+            replaceFile(file, content -> corrupt(content, random));
+            fixture.await(fixture.openEngine());
+            BitSet reportedRanges = readAllAndAcknowledgeDamage();
+            fixture.await(fixture.engine.compact());
+
+            var partitions = fixture.scanAll();
+            assertThat(reportedRanges.isEmpty()).isFalse();
+            for (Mutation mutation : MUTATIONS) {
+                PartitionKey key = mutation.key();
+                if (partitions.containsKey(key)
+                        || !reportedRanges.get(Tokens.getRange(key.token(), EngineFixture.RANGE_COUNT))) {
+                    assertThat(partitions.get(key)).isEqualTo(mutation.rows());
+                }
+            }
+            fixture.machine.losePower();
+            fixture.disk.restore(intactImage);
+            fixture.await(fixture.openEngine());
+        }
+    }
+
+    private static byte[] corrupt(byte[] content, SplittableRandom random) {
+        byte[] changed = content.clone();
+        int length = random.nextBoolean() ? 1 : random.nextInt(1, 600);
+        int start = content.length - length - random.nextInt(random.nextBoolean() ? 400 : content.length - length);
+        for (int offset = start; offset < start + length; offset++) {
+            changed[offset] ^= (byte) random.nextInt(1, 256);
+        }
+        return changed;
+    }
+
+    private BitSet readAllAndAcknowledgeDamage() {
+        var reportedRanges = new BitSet();
+        for (Mutation mutation : MUTATIONS) {
+            ReadResult result = fixture.await(fixture.startRead(EngineFixture.createFullRead(mutation.key()))
+                    .exceptionally(_ -> ReadResult.EMPTY));
+            assertThat(result.rows()).isIn(mutation.rows(), Bytes.EMPTY);
+            DamageReport report = fixture.engine.getDamage();
+            if (report != null) {
+                reportedRanges.or(report.getRanges());
+                fixture.await(fixture.engine.acknowledgeDamage(report));
+            }
+        }
+        return reportedRanges;
+    }
+}
