@@ -1,5 +1,6 @@
 package dev.tutti.simulator;
 
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.DataNode;
@@ -118,8 +119,19 @@ final class RecoveryCheck {
         }
     }
 
+    /** ALL is rightly unavailable while the replication factor exceeds the node count. */
+    private void limitReplicationFactor() {
+        int nodeCount = cluster.getLatestMetadata().getNodes().size();
+        if (cluster.getKeyspace().replication().factor() > nodeCount) {
+            var change = new SchemaChange.AlterKeyspace(
+                    SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(nodeCount));
+            cluster.getSimulation().runUntil(cluster.propose(change)::isDone);
+        }
+    }
+
     private void retryUntilSuccessful(String obstacle, Function<SimulatedNode, CompletableFuture<Boolean>> request) {
         cluster.waitUntilNone(() -> {
+            limitReplicationFactor();
             boolean isSuccessful = cluster.drawNode(SimulatedNode::isServing)
                     .map(node -> cluster.getSimulation().await(request.apply(node)))
                     .orElse(false);

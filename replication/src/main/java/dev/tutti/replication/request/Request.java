@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * attempt says that nothing was sent. Confined to the coordinator's event loop.
  */
 abstract class Request<T> {
+    static final RequestFailure UNTRUSTED_CLOCK =
+            new RequestFailure.NotCoordinating("this node's clock is not confirmed by its peers' clocks");
+
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     final Coordinator coordinator;
@@ -53,7 +56,7 @@ abstract class Request<T> {
 
     private @Nullable RequestFailure tryAttempt(long nowNanos) {
         if (!coordinator.shard.cluster().isClockTrusted()) {
-            return new RequestFailure.NotCoordinating("this node's clock is not confirmed by its peers' clocks");
+            return UNTRUSTED_CLOCK;
         }
         TableMetadata table = coordinator.shard.metadata().refresh().getTable(key.tableId());
         if (table == null) {

@@ -41,7 +41,7 @@ public final class ShardRouter implements DataService {
         int shard = getShard(mutation.key());
         if (shard == homeShard) {
             home.write(mutation, consistency, callback);
-        } else {
+        } else if (checkClock(callback)) {
             Link link = links[shard];
             link.outbound.execute(() ->
                     link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
@@ -61,7 +61,7 @@ public final class ShardRouter implements DataService {
         int shard = getShard(command.key());
         if (shard == homeShard) {
             home.read(command, isListing, consistency, callback);
-        } else {
+        } else if (checkClock(callback)) {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
                     command, isListing, consistency, new ReturningCallback<>(link.inbound, callback)));
@@ -72,6 +72,15 @@ public final class ShardRouter implements DataService {
     public void listPartitions(
             ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, callback).start();
+    }
+
+    /** The caller has just read the clock, and a wrong one may be corrected before the owning shard checks it. */
+    private boolean checkClock(RequestCallback<?> callback) {
+        boolean isTrusted = home.shard.cluster().isClockTrusted();
+        if (!isTrusted) {
+            callback.onFailure(Request.UNTRUSTED_CLOCK);
+        }
+        return isTrusted;
     }
 
     private int getShard(PartitionKey key) {

@@ -5,6 +5,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
@@ -128,6 +129,10 @@ public final class SimulatedCluster {
     /** Returns the highest epoch that any serving node has published. */
     public ClusterMetadata getLatestMetadata() {
         return Objects.requireNonNull(latestMetadata, "the cluster has not been founded");
+    }
+
+    public KeyspaceMetadata getKeyspace() {
+        return Objects.requireNonNull(getLatestMetadata().getKeyspace(KEYSPACE), KEYSPACE);
     }
 
     public TableMetadata getTable(String name) {

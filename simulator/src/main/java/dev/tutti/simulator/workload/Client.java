@@ -106,9 +106,11 @@ public final class Client {
      */
     public CompletableFuture<@Nullable List<Atom>> read(
             PartitionKey key, ConsistencyLevel consistency, List<RowSlice> slices, boolean isReversed, int pageSize) {
-        long nowSeconds = loop.getClock().getWallMicros() / 1_000_000;
         return readPages(
-                new ReadCommand(key, slices, isReversed, pageSize, nowSeconds), consistency, new ArrayList<>());
+                () -> new ReadCommand(
+                        key, slices, isReversed, pageSize, loop.getClock().getWallMicros() / 1_000_000),
+                consistency,
+                new ArrayList<>());
     }
 
     public CompletableFuture<@Nullable List<Atom>> read(PartitionKey key, ConsistencyLevel consistency) {
@@ -116,19 +118,25 @@ public final class Client {
     }
 
     private CompletableFuture<@Nullable List<Atom>> readPages(
-            ReadCommand command, ConsistencyLevel consistency, List<Atom> liveAtoms) {
+            Supplier<ReadCommand> createCommand, ConsistencyLevel consistency, List<Atom> liveAtoms) {
         Supplier<Span> span = history.beginSpan(address, consistency);
-        return this.<ReadResult>send(callback -> service.read(command, consistency, callback))
+        var sentCommand = new CompletableFuture<ReadCommand>();
+        return this.<ReadResult>send(callback -> {
+                    sentCommand.complete(createCommand.get());
+                    service.read(sentCommand.resultNow(), consistency, callback);
+                })
                 .thenCompose(response -> {
                     ReadResult result = response.result();
                     if (result == null) {
                         return CompletableFuture.completedFuture(null);
                     }
+                    ReadCommand command = sentCommand.resultNow();
                     liveAtoms.addAll(recordPage(command, span.get(), result));
                     byte[] boundary = result.boundary();
                     return boundary == null
                             ? CompletableFuture.completedFuture(liveAtoms)
-                            : readPages(command.resumeAt(boundary, command.liveRowLimit()), consistency, liveAtoms);
+                            : readPages(
+                                    () -> command.resumeAt(boundary, command.liveRowLimit()), consistency, liveAtoms);
                 });
     }
 
