@@ -1,0 +1,90 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.RowCodec;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Reads of replicas that differ while hints and repair are paused, after public bugs of Cassandra and ScyllaDB. */
+class DivergentReadTest {
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode first = scenario.getNode(0);
+    private final SimulatedNode second = scenario.getNode(1);
+    private final SimulatedNode third = scenario.getNode(2);
+    private final PartitionKey key = scenario.createKey(0);
+
+    @BeforeEach
+    void pauseRepair() {
+        scenario.pauseRepair();
+    }
+
+    /** CASSANDRA-8933. */
+    @Test
+    void seesDeleteBeyondOneReplicasLimit() {
+        writeRows(3);
+        scenario.writeOnlyTo(List.of(first, third), key, scenario.createDelete(1));
+        scenario.writeOnlyTo(List.of(second, third), key, scenario.createDelete(2));
+        assertThat(scenario.readFrom(List.of(first, second), key, RowSlice.ALL, false, 1))
+                .containsExactly(3);
+    }
+
+    /** CASSANDRA-13595. */
+    @Test
+    void scansPastPartitionsDeletedOnAlternateReplicas() {
+        List<PartitionKey> keys =
+                IntStream.range(0, 10).mapToObj(scenario::createKey).sorted().toList();
+        keys.forEach(written -> scenario.writeToAll(written, scenario.createValue(0, 1)));
+        for (int index = 0; index < 9; index++) {
+            Atom delete = Atom.ofPartitionTombstone(scenario.getTimestamp());
+            scenario.writeOnlyTo(List.of(index % 2 == 0 ? first : second), keys.get(index), delete);
+        }
+        List<PartitionKey> listedKeys =
+                scenario.request(first, client -> client.listPartitions(key.tableId(), ConsistencyLevel.ALL, 1, keys));
+        assertThat(listedKeys)
+                .filteredOn(listed -> !scenario.readAtAll(listed).isEmpty())
+                .containsExactly(keys.getLast());
+    }
+
+    /** ScyllaDB 10598. */
+    @Test
+    void appliesRangeTombstoneOfOneReplicaInReversedRead() {
+        writeRows(10);
+        scenario.writeOnlyTo(List.of(first, second), key, Atom.ofRowTombstone(3, 7, scenario.getTimestamp()));
+        assertThat(scenario.readFrom(List.of(third, second), key, RowSlice.ALL, true, 1))
+                .containsExactly(10, 9, 8, 2, 1);
+    }
+
+    /** CASSANDRA-2494. */
+    @Test
+    void repairsBeforeAnswering() {
+        writeRows(1);
+        scenario.writeOnlyTo(List.of(first), key, scenario.createValue(1, 2));
+        assertThat(scenario.readFrom(List.of(first, second), key)).containsExactly(2);
+        first.getMachine().losePower();
+        assertThat(scenario.readFrom(List.of(second, third), key)).containsExactly(2);
+    }
+
+    /** CASSANDRA-14635. Replicas always return whole rows, so the write spans two rows instead of two columns. */
+    @Test
+    void repairsWholeWriteWhenReadSelectsPartOfIt() {
+        writeRows(2);
+        scenario.writeOnlyTo(List.of(first), key, scenario.createValue(1, 3), scenario.createValue(2, 4));
+        assertThat(scenario.readFrom(List.of(first, second), key, RowCodec.createSlice(1, 1), false, 10))
+                .containsExactly(3);
+        assertThat(scenario.readFrom(List.of(second, third), key)).containsExactly(3, 4);
+    }
+
+    private void writeRows(int rowCount) {
+        for (int row = 1; row <= rowCount; row++) {
+            scenario.writeToAll(key, scenario.createValue(row, row));
+        }
+    }
+}

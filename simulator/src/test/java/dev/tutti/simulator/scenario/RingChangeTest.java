@@ -1,0 +1,177 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.MembershipException;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Operation.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Moves of ranges, after public bugs of Cassandra and ScyllaDB. The seeds vary the timing of the races. */
+class RingChangeTest {
+    private static final int KEY_COUNT = 24;
+
+    /** ScyllaDB pull request 20788. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsDeleteWhenJoiningNodeCompactsDuringTransfer(long seed) {
+        var scenario = new Scenario(seed, 3, 3);
+        List<PartitionKey> keys = writeKeys(scenario);
+        scenario.cluster.getNodes().forEach(scenario::compact);
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createDelete(0)));
+        scenario.cluster.getNodes().forEach(scenario::flush);
+        scenario.passGrace();
+        SimulatedNode joiner = join(scenario, scenario.getNode(2));
+        scenario.repeatUntilSettled(() -> scenario.compact(joiner));
+        keys.forEach(key -> scenario.requireAllCopies(key));
+    }
+
+    /** ScyllaDB 19835. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20, 100, 400})
+    void givesNewOwnerWriteThatWasHintedForOldOwner(int hintDelayMillis) {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode departing = scenario.getNode(2);
+        List<PartitionKey> keys = writeKeysOnlyTo(scenario, List.of(scenario.getNode(0), scenario.getNode(1)));
+        SimulatedNode joiner = join(scenario, departing);
+        scenario.cluster.apply(new RingChange.Decommission(departing.getNodeId()));
+        scenario.resumeRepair();
+        scenario.simulation.runFor(Duration.ofMillis(hintDelayMillis));
+        scenario.resumeHints();
+        scenario.converge();
+        keys.forEach(key -> assertThat(scenario.getCopy(joiner, key)).containsExactly(1));
+    }
+
+    /** CASSANDRA-2434. */
+    @Test
+    void keepsAcknowledgedWriteOnMajorityWhenOneOfItsHoldersIsDisplaced() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode stale = scenario.getNode(1);
+        SimulatedNode displaced = scenario.getNode(2);
+        List<PartitionKey> keys = writeKeysOnlyTo(scenario, List.of(scenario.getNode(0), displaced));
+        SimulatedNode joiner = join(scenario, displaced);
+        scenario.cluster.apply(new RingChange.Decommission(displaced.getNodeId()));
+        scenario.resumeRepair();
+        scenario.simulation.runUntil(() -> displaced.findMember() == null);
+        scenario.getNode(0).getMachine().losePower();
+        keys.forEach(key ->
+                assertThat(scenario.readFrom(List.of(stale, joiner), key)).containsExactly(1));
+    }
+
+    /** CASSANDRA-8523. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void givesReplacementTheWritesMadeDuringItsRebuild(boolean isSameAddress) {
+        var scenario = new Scenario(1, 3, 3);
+        List<PartitionKey> keys = writeKeys(scenario);
+        SimulatedNode destroyed = scenario.getNode(2);
+        SimulatedNode replacement = isSameAddress ? destroyed : scenario.cluster.addNode(destroyed.getRack());
+        destroyed.getMachine().losePower();
+        destroyed.getMachine().getDisk().erase();
+        if (!isSameAddress) {
+            destroyed.retire();
+        }
+        replacement.setReplacedAddress(destroyed.getAddress());
+        replacement.start();
+        var expectedValues = new ArrayList<>(keys.stream().map(_ -> List.of(1)).toList());
+        var writeCount = new int[1];
+        scenario.repeatUntilSettled(() -> {
+            int value = ++writeCount[0] + 1;
+            boolean isDelete = value % 5 == 0;
+            Atom atom = isDelete ? scenario.createDelete(0) : scenario.createValue(0, value);
+            assertThat(scenario.write(scenario.getNode(0), ConsistencyLevel.QUORUM, keys.get(value % KEY_COUNT), atom))
+                    .isEqualTo(Outcome.ACKNOWLEDGED);
+            expectedValues.set(value % KEY_COUNT, isDelete ? List.of() : List.of(value));
+        });
+        scenario.converge();
+        assertThat(keys.stream().map(key -> scenario.getCopy(replacement, key))).isEqualTo(expectedValues);
+    }
+
+    /** CASSANDRA-16418 and CASSANDRA-18824. Compaction is what removes the data of ranges that a node does not own. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void keepsSoleCopyWhenReceiversCompactDuringDecommission(long seed) {
+        var scenario = new Scenario(seed, 3, 1);
+        List<PartitionKey> keys = writeKeys(scenario);
+        var _ = scenario.cluster.propose(
+                new RingChange.Decommission(scenario.getNode(2).getNodeId()));
+        scenario.repeatUntilSettled(() -> {
+            scenario.compact(scenario.getNode(0));
+            scenario.compact(scenario.getNode(1));
+        });
+        assertThat(scenario.cluster.getNodes()).hasSize(2);
+        scenario.purge();
+        keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
+    }
+
+    /** ScyllaDB 16757. */
+    @Test
+    void doesNotReplayMovedRowsWhenRangeReturns() {
+        var scenario = new Scenario(1, 3, 3);
+        List<PartitionKey> keys = writeKeys(scenario);
+        SimulatedNode formerOwner = scenario.getNode(2);
+        SimulatedNode joiner = join(scenario, formerOwner);
+        scenario.converge();
+        scenario.restart(formerOwner);
+        scenario.converge();
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createDelete(0)));
+        scenario.purge();
+        scenario.restart(formerOwner);
+        scenario.converge();
+        scenario.cluster.apply(new RingChange.Decommission(joiner.getNodeId()));
+        scenario.converge();
+        keys.forEach(key -> scenario.requireAllCopies(key));
+    }
+
+    @Test
+    void refusesRemovedNodeThatReturnsWithItsDisk() {
+        var scenario = new Scenario(1, 4, 3);
+        SimulatedNode removed = scenario.getNode(3);
+        int nodeId = removed.getNodeId();
+        removed.retire();
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+        scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
+        scenario.converge();
+        var refusal = new CompletableFuture<Throwable>();
+        scenario.cluster.setFailureHandler((_, failure) -> refusal.complete(failure));
+        removed.start();
+        assertThat(scenario.simulation.await(refusal)).isInstanceOf(MembershipException.class);
+    }
+
+    private static List<PartitionKey> createKeys(Scenario scenario) {
+        return IntStream.range(0, KEY_COUNT).mapToObj(scenario::createKey).toList();
+    }
+
+    private static List<PartitionKey> writeKeys(Scenario scenario) {
+        List<PartitionKey> keys = createKeys(scenario);
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        return keys;
+    }
+
+    /** Leaves repair paused. */
+    private static List<PartitionKey> writeKeysOnlyTo(Scenario scenario, List<SimulatedNode> replicas) {
+        scenario.pauseRepair();
+        List<PartitionKey> keys = createKeys(scenario);
+        keys.forEach(key -> scenario.writeOnlyTo(replicas, key, scenario.createValue(0, 1)));
+        return keys;
+    }
+
+    /** Starts a node that takes its ranges from neighbor, the only other node of its rack. */
+    private static SimulatedNode join(Scenario scenario, SimulatedNode neighbor) {
+        SimulatedNode joiner = scenario.cluster.addNode(neighbor.getRack());
+        joiner.start();
+        scenario.simulation.runUntil(joiner::isServing);
+        return joiner;
+    }
+}

@@ -1,0 +1,228 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.simulation.SimulatedNetwork.Message;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ReplicaInspector;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
+import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.workload.Client;
+import dev.tutti.simulator.workload.Workload;
+import dev.tutti.storage.StorageException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Drives a simulated cluster step by step, with control over which replicas get which request. */
+final class Scenario {
+    static final Duration GRACE = Duration.ofSeconds(5);
+
+    final Simulation simulation;
+    final SimulatedCluster cluster;
+    private List<SimulatedNode> reachableReplicas = List.of();
+    private boolean isRepairPaused;
+    private boolean areHintsPaused;
+
+    /** Forms a cluster whose nodes are in three racks. Hints are held back until {@link #resumeHints}. */
+    Scenario(long seed, int nodeCount, int replicationFactor) {
+        simulation = new Simulation(seed);
+        cluster = new SimulatedCluster(
+                simulation,
+                Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds()),
+                new History(simulation));
+        cluster.form();
+        converge();
+        areHintsPaused = true;
+        simulation.getNetwork().setDropFilter(this::shouldDrop);
+    }
+
+    SimulatedNode getNode(int index) {
+        return cluster.getNodes().get(index);
+    }
+
+    /** Returns a key of the first table. */
+    PartitionKey createKey(int keyIndex) {
+        return createKey(0, keyIndex);
+    }
+
+    PartitionKey createKey(int tableIndex, int keyIndex) {
+        return Workload.createKey(
+                cluster.getTable(SimulatedCluster.TABLES.get(tableIndex)).id(), keyIndex);
+    }
+
+    /** Returns the true wall time as a timestamp, which increases with every request. */
+    long getTimestamp() {
+        return cluster.getTrueWallMicros();
+    }
+
+    Atom createValue(int row, int value) {
+        return Atom.ofValue(new Cell(row, Cell.FIRST_COLUMN, Cell.NO_PATH), getTimestamp(), Atoms.NO_EXPIRY, value);
+    }
+
+    Atom createDelete(int row) {
+        return Atom.ofRowTombstone(row, row, getTimestamp());
+    }
+
+    /** Stops repair rounds and moves. Read repair goes on. */
+    void pauseRepair() {
+        isRepairPaused = true;
+        simulation.runFor(Duration.ofMillis(100));
+    }
+
+    void resumeRepair() {
+        isRepairPaused = false;
+    }
+
+    void resumeHints() {
+        areHintsPaused = false;
+    }
+
+    Outcome write(SimulatedNode coordinator, ConsistencyLevel consistency, PartitionKey key, Atom... atoms) {
+        return simulation.await(new Client(cluster, coordinator, 0).write(key, consistency, _ -> List.of(atoms)));
+    }
+
+    /** Requires an acknowledgement at ALL. */
+    void writeToAll(PartitionKey key, Atom... atoms) {
+        assertThat(write(getNode(0), ConsistencyLevel.ALL, key, atoms)).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    /** Requires an acknowledgement from each of the replicas. The first coordinates, and no other gets the write. */
+    void writeOnlyTo(List<SimulatedNode> replicas, PartitionKey key, Atom... atoms) {
+        ConsistencyLevel consistency = replicas.size() == 1 ? ConsistencyLevel.ONE : ConsistencyLevel.QUORUM;
+        assertThat(restrictTo(replicas, () -> write(replicas.getFirst(), consistency, key, atoms)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    /** Reads at QUORUM from these replicas only, and returns the live values in the order of the pages. */
+    List<Integer> readFrom(
+            List<SimulatedNode> replicas, PartitionKey key, RowSlice slice, boolean isReversed, int pageSize) {
+        return getValues(restrictTo(
+                replicas,
+                () -> request(
+                        replicas.getFirst(),
+                        client -> client.read(key, ConsistencyLevel.QUORUM, List.of(slice), isReversed, pageSize))));
+    }
+
+    List<Integer> readFrom(List<SimulatedNode> replicas, PartitionKey key) {
+        return readFrom(replicas, key, RowSlice.ALL, false, Integer.MAX_VALUE);
+    }
+
+    List<Integer> readAtAll(PartitionKey key) {
+        return getValues(request(getNode(0), client -> client.read(key, ConsistencyLevel.ALL)));
+    }
+
+    <T> T request(SimulatedNode coordinator, Function<Client, CompletableFuture<T>> request) {
+        T response = simulation.await(request.apply(new Client(cluster, coordinator, 0)));
+        assertThat(response).as("the response of a successful request").isNotNull();
+        cluster.getHistory().check();
+        return response;
+    }
+
+    /** Returns the live values in one node's storage. */
+    List<Integer> getCopy(SimulatedNode node, PartitionKey key) {
+        return getValues(inspectReplicas().getLiveAtoms(key, node.getNodeId()));
+    }
+
+    void requireAllCopies(PartitionKey key, Integer... expectedValues) {
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(getCopy(node, key)).as("the copy at %s", node).containsExactly(expectedValues);
+        }
+    }
+
+    ReplicaInspector inspectReplicas() {
+        try {
+            return new ReplicaInspector(cluster);
+        } catch (StorageException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    void flush(SimulatedNode node) {
+        simulation.await(node.call(DataNode::flush));
+    }
+
+    void compact(SimulatedNode node) {
+        simulation.await(node.call(DataNode::compact));
+    }
+
+    /** Resumes repair, and waits until every range watermark has passed the present. */
+    void converge() {
+        resumeRepair();
+        cluster.waitUntilSettled(getTimestamp());
+    }
+
+    /** Converges, and waits until every tombstone so far may be purged. */
+    void passGrace() {
+        converge();
+        cluster.waitUntilSettled(getTimestamp() + GRACE.toNanos() / 1_000);
+    }
+
+    /** Passes the grace period, and compacts until no tombstone and no moved data is left. */
+    void purge() {
+        passGrace();
+        cluster.waitUntilNone(() -> {
+            cluster.getNodes().forEach(this::compact);
+            return inspectReplicas().findGarbage();
+        });
+    }
+
+    void restart(SimulatedNode node) {
+        node.getMachine().losePower();
+        node.start();
+        simulation.runUntil(node::isServing);
+    }
+
+    /** Runs step repeatedly until the ring is stable, so that it falls into every phase of a move. */
+    void repeatUntilSettled(Runnable step) {
+        long startMicros = getTimestamp();
+        for (Optional<String> obstacle = Optional.of(""); obstacle.isPresent(); ) {
+            step.run();
+            simulation.runFor(Duration.ofMillis(5));
+            obstacle = cluster.findUnsettledState(startMicros);
+            assertThat(getTimestamp() - startMicros).as("%s", obstacle).isLessThan(60_000_000);
+        }
+    }
+
+    private <T> T restrictTo(List<SimulatedNode> replicas, Supplier<T> request) {
+        reachableReplicas = replicas;
+        T response = request.get();
+        reachableReplicas = List.of();
+        return response;
+    }
+
+    private boolean shouldDrop(Message message) {
+        if (message.type() == MessageType.WRITE_REQUEST || message.type() == MessageType.READ_REQUEST) {
+            return !reachableReplicas.isEmpty()
+                    && reachableReplicas.stream()
+                            .noneMatch(node ->
+                                    node.getAddress().equals(message.target().address()));
+        }
+        if (message.type() != MessageType.RPC_REQUEST) {
+            return false;
+        }
+        byte[] payload = message.payload();
+        String method = new String(payload, Long.BYTES + 1, payload[Long.BYTES], StandardCharsets.UTF_8);
+        return (areHintsPaused && method.startsWith("hints.")) || (isRepairPaused && method.startsWith("round"));
+    }
+
+    private static List<Integer> getValues(List<Atom> atoms) {
+        return atoms.stream().map(Atom::value).toList();
+    }
+}
