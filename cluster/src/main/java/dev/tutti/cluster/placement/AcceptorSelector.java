@@ -38,7 +38,7 @@ public final class AcceptorSelector {
                         node -> rackCounts.getOrDefault(node.rack(), 0))
                 .thenComparing(isDown::test)
                 .thenComparing(node -> !incumbentIds.contains(node.id()))
-                .thenComparing(NodeInfo::id);
+                .thenComparingInt(NodeInfo::id);
         var remaining = new ArrayList<>(candidates);
         var selected = new ArrayList<NodeInfo>();
         while (selected.size() < PREFERRED_COUNT && !remaining.isEmpty()) {

@@ -1,0 +1,47 @@
+# Placement
+
+## Problem
+
+One table must give balance (5% at 150 nodes, 10% at 1,000), distinct racks, minimal movement, few peers and tokens per
+node, any replication factor per keyspace, and equality with the replicas that stock drivers compute by walking tokens.
+
+## Decisions
+
+**One preference list per range, shared by all keyspaces.** A driver derives every keyspace's replicas from one token
+ring, so the replicas for factor 2 must be a prefix of those for factor 3. A table per keyspace would balance each
+perfectly, but only one of them could be token-aware. Not built.
+
+**The first three slots are balanced as a whole.** Balancing slot by slot gives each of 1,000 nodes 4 or 5 ranges per
+slot, so 12 to 15 in all, which is outside 10%. As one band it is 12 or 13. Further slots are balanced on top, so
+creating a keyspace with another factor moves no data of one with factor 3.
+
+**Rack validity as rounds.** The driver's rule (unused racks first, then anything) is sequential, which makes it awkward
+to test a list with holes. Splitting the slots into rounds of distinct racks is stricter, local, and also spreads five
+copies as 2, 2, 1. A property test compares it with a model of the driver's walk on random racks, factors and changes.
+
+**Plan from the settled ring.** Planning from the previous target makes a cancelled join leave moves behind, because
+the vacated slots need not return to their owners. Planning from the lists that the data has actually reached makes
+cancelling exact, and no operation needs state of its own.
+
+**Donors give in descending order of load.** That keeps a node from giving a range away and then needing another.
+Movement is 1.00 times the minimum in every measured layout but two racks (1,188 copies for 1,184).
+
+## What failed
+
+| version | 150 nodes: mean peers at founding / after +15 / after −15 | mean tokens after −15 |
+|---|---|---|
+| each range to the least loaded node | 10.5 / 13.0 / 34.8 | 27.6 |
+| vacancies filled in chunks up to the fair load; a donor keeps giving to one receiver | 8.0 / 10.1 / 13.8 | 8.7 |
+
+- With two racks, the last chunk could find every allowed node at the fair load and fell back to single ranges, which
+  left one node with 32 peers. Letting a chunk continue once it has passed the fair load gave 14.
+- Factor 2 in a cluster grown one node at a time ranged from 341 to 1,024 ranges per node, because only slot 1 could
+  swap with slot 2. Letting any slot of the prefix swap gave 682 to 683.
+- Choosing the least loaded receiver range by range interleaves receivers, which would give a node only even ranges and
+  so load only some of its shards. Ranges of one old run are interchangeable, so sorting their new lists fixes that at
+  no cost in balance or movement.
+
+## Open
+
+Peers and tokens still grow with every change. Spending some of the 5% tolerance on fewer, larger donations would slow
+that; it has not been tried.
