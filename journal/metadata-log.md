@@ -54,4 +54,5 @@ proposal is waiting. docs/cluster.md states the assumption that this leaves.
 | bug | found by | fix |
 |---|---|---|
 | After an outage of all nodes that destroyed one acceptor's disk, the others had no voucher and waited for it forever, so its replacement could not be decided | simulator, 4 of the first 150 seeds | A down acceptor named by a waiting replace or removal counts as having answered with nothing, as its empty successor would |
+| A proposer that stopped between a decision and its broadcast left the epoch unknown to everyone else until the next proposal | simulator, a node that decommissioned itself | An acceptor whose accepted entry stays undecided for 4 to 8 s proposes an empty change, which completes it |
 | A delayed admission request from a replacement that has itself been replaced would evict its successor | review | The seed calls the address back to confirm the disk id, and the change names the disk that it replaces |

@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
 /** Wires the metadata log, Paxos and gossip together on the control loop, and lets other threads use them. */
 public final class ClusterMember implements ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMember.class);
+    /** Lets the other nodes learn that this one has left, and so stop sending to it, before it stops. */
+    private static final double DEPARTURE_DELAY_INTERVALS = 2;
 
     private final MemberContext context;
     private final StartKind startKind;
@@ -58,9 +60,15 @@ public final class ClusterMember implements ClusterService {
         fetcher = new EpochFetcher(context);
         broadcaster = new EpochBroadcaster(context, fetcher, board::isAlive);
         gossiper = new Gossiper(context, fetcher, board, clockMonitor, this::handleForeignCluster);
-        acceptor = new Acceptor(
-                context, fetcher, bootstrap.voteFile(), bootstrap.storedVote(), bootstrap.isNewDisk(), board::isAlive);
         proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted);
+        acceptor = new Acceptor(
+                context,
+                fetcher,
+                proposer,
+                bootstrap.voteFile(),
+                bootstrap.storedVote(),
+                bootstrap.isNewDisk(),
+                board::isAlive);
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
     }
 
@@ -88,8 +96,7 @@ public final class ClusterMember implements ClusterService {
             maintenance.scheduleCheck();
         });
         return gossiper.start().thenApply(_ -> {
-            if (termination.isDone()) {
-                termination.join();
+            if (!isMember(getMetadata())) {
                 throw Bootstrap.createExclusion(getMetadata());
             }
             LOGGER.info(
@@ -101,14 +108,18 @@ public final class ClusterMember implements ClusterService {
         });
     }
 
-    private void handleMetadata(ClusterMetadata metadata) {
+    private boolean isMember(ClusterMetadata metadata) {
         NodeInfo node = metadata.getNode(localNode.id());
-        if (node != null && node.diskId() == localNode.diskId() && node.state() != NodeState.REMOVING) {
-            localNode = node;
+        return node != null && node.diskId() == localNode.diskId() && node.state() != NodeState.REMOVING;
+    }
+
+    private void handleMetadata(ClusterMetadata metadata) {
+        if (isMember(metadata)) {
+            localNode = metadata.requireNode(localNode.id());
             maintenance.scheduleCheck();
-        } else if (node == null && hasLeftVoluntarily()) {
+        } else if (metadata.isNodeRemoved(localNode.id()) && hasLeftVoluntarily()) {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
-            termination.complete(null);
+            context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
         } else {
             termination.completeExceptionally(Bootstrap.createExclusion(metadata));
         }

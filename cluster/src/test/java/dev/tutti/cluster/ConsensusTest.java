@@ -87,6 +87,19 @@ class ConsensusTest {
     }
 
     @Test
+    void completesEntryWhoseProposerDiedBeforeAnnouncingIt() {
+        TestCluster cluster = TestCluster.start(3);
+        Node proposer = cluster.get(2);
+        cluster.runForSeconds(60);
+        var _ = proposer.getService().propose(createKeyspace("music", 3));
+        cluster.simulation.runUntil(() -> proposer.getMetadata().getKeyspace("music") != null);
+        proposer.machine.losePower();
+
+        cluster.waitUntil(
+                Duration.ofSeconds(10), () -> cluster.get(0).getMetadata().getKeyspace("music") != null);
+    }
+
+    @Test
     void refusesChangesWithoutMajorityUntilOperatorRecovers() {
         TestCluster cluster = TestCluster.start(6);
         Node survivor = cluster.get(0);

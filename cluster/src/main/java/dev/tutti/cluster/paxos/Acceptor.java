@@ -1,5 +1,6 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.DurableFile;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -28,9 +29,12 @@ public final class Acceptor {
     private static final double RECOVERY_RETRY_INTERVALS = 0.5;
     /** How long absent acceptors get to return before the weaker evidence of a voucher is accepted. */
     private static final double VOUCH_DELAY_INTERVALS = 60;
+    /** How long an accepted entry may stay undecided before this node takes over from its proposer. */
+    private static final double ORPHAN_DELAY_INTERVALS = 4;
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
+    private final Proposer proposer;
     private final DurableFile file;
     private final IntPredicate isAlive;
     private final AcceptorFence fence;
@@ -40,6 +44,7 @@ public final class Acceptor {
     private final Set<Integer> lostNodeIds = new HashSet<>();
 
     private Vote vote;
+    private boolean isWatchingEntry;
     private boolean isRecovering;
     private boolean hasRefusedBallot;
 
@@ -47,12 +52,14 @@ public final class Acceptor {
     public Acceptor(
             MemberContext context,
             EpochFetcher fetcher,
+            Proposer proposer,
             DurableFile file,
             DurableFile.Reading stored,
             boolean isNewDisk,
             IntPredicate isAlive) {
         this.context = context;
         this.fetcher = fetcher;
+        this.proposer = proposer;
         this.file = file;
         this.isAlive = isAlive;
         fence = new AcceptorFence(isNewDisk);
@@ -62,6 +69,7 @@ public final class Acceptor {
         context.register(PaxosProtocol.VOTE, this::handleRequest);
         context.log().addListener(_ -> maybeStartRecovery());
         maybeStartRecovery();
+        watchAcceptedEntry();
     }
 
     /** Returns whether this node is an acceptor of the next epoch, but may not vote yet. */
@@ -96,8 +104,29 @@ public final class Acceptor {
                     new VoteResponse(context.localNodeId(), headEpoch, false, isFenced, vote));
         }
         vote = vote.merge(new Vote(epoch, ballot, request.entry() == null ? Ballot.NONE : ballot, request.entry()));
+        watchAcceptedEntry();
         var response = new VoteResponse(context.localNodeId(), headEpoch, true, false, vote);
         return file.write(Cbor.encode(vote)).thenApply(_ -> response);
+    }
+
+    /** A proposer may die between the decision and its broadcast. Any later proposal completes its entry first. */
+    private void watchAcceptedEntry() {
+        long epoch = vote.epoch();
+        if (isWatchingEntry || vote.entry() == null || context.log().getHeadEpoch() >= epoch) {
+            return;
+        }
+        isWatchingEntry = true;
+        double delayIntervals =
+                ORPHAN_DELAY_INTERVALS * context.loop().getRandom().nextDouble(1, 2);
+        var _ = context.loop()
+                .delay(context.toNanos(delayIntervals))
+                .thenCompose(_ -> context.log().getHeadEpoch() >= epoch
+                        ? context.log().waitUntilPublished()
+                        : proposer.propose(new RingChange.RefreshAcceptors()).<Void>thenApply(_ -> null))
+                .whenComplete((_, _) -> {
+                    isWatchingEntry = false;
+                    watchAcceptedEntry();
+                });
     }
 
     private void enterInstance(long epoch) {
@@ -148,6 +177,7 @@ public final class Acceptor {
             return CompletableFuture.completedFuture(null);
         }
         responses.forEach(response -> vote = vote.merge(response.vote()));
+        watchAcceptedEntry();
         Vote recovered = vote;
         return file.write(Cbor.encode(recovered)).thenRun(() -> fence.lift(recovered));
     }
