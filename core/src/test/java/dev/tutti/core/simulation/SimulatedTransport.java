@@ -6,7 +6,6 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.runtime.Transport;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
-import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +34,10 @@ final class SimulatedTransport implements Transport {
     private final SimulatedProcess process;
     private final RandomGenerator random;
     private final Map<MessageType, MessageHandler> handlers = new EnumMap<>(MessageType.class);
-    private final List<Consumer<Endpoint>> disconnectListeners = new ArrayList<>();
+
+    /** A listener may add another, as when a failed round completes the start of a shard. */
+    private final List<Consumer<Endpoint>> disconnectListeners = new CopyOnWriteArrayList<>();
+
     private final Set<SimulatedTransport> connectedSenders = new LinkedHashSet<>();
     private final Set<Endpoint> unreportedFailures = new HashSet<>();
     private final Map<Endpoint, Long> reconnectNanosByTarget = new HashMap<>();

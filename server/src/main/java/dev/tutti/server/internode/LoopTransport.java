@@ -10,10 +10,10 @@ import dev.tutti.server.config.InternodeSettings;
 import dev.tutti.server.runtime.NettyEventLoop;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,10 @@ final class LoopTransport implements Transport {
     private final long tickNanos;
     private final Map<Endpoint, Link> links = new HashMap<>();
     private final @Nullable MessageHandler[] handlers = new MessageHandler[MessageType.values().length];
-    private final List<Consumer<Endpoint>> disconnectListeners = new ArrayList<>();
+
+    /** A listener may add another, as when a failed round completes the start of a shard. */
+    private final List<Consumer<Endpoint>> disconnectListeners = new CopyOnWriteArrayList<>();
+
     private final ByteReader body = new ByteReader();
     private final ByteReader payload = new ByteReader();
 

@@ -1,0 +1,95 @@
+#!/usr/bin/env python3
+"""Shows that the simulator can fail: removes each safeguard in safeguards.toml in turn and counts the seeds to catch it.
+
+Each edited source file is compiled in a temporary directory that precedes the unchanged jars on the class path, so the
+working tree is never modified. Prints a Markdown table, and exits with 1 if a removal is not caught.
+"""
+
+import argparse
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import tomllib
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+MODULES = ["core", "storage", "cluster", "replication"]
+FAILURE_LINE = re.compile(r"^FAILED \d+ seeds \[(\d+).*?\]: (.*)$", re.MULTILINE)
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="only the safeguards whose names contain one of these")
+    parser.add_argument("--seed-count", type=int, default=20_000, help="the most seeds to run per safeguard")
+    parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--check", action="store_true", help="only check that every edit still applies")
+    return parser.parse_args()
+
+
+def apply_edits(safeguard):
+    """Returns the edited text of each affected source file, by its path."""
+    sources = {}
+    for edit in safeguard["edits"]:
+        (path,) = [path for module in MODULES for path in (ROOT / module / "src" / "main").rglob(f"{edit['file']}.java")]
+        text = sources.get(path) or path.read_text()
+        # Any whitespace matches any other, so that reformatting the source does not break an edit.
+        pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit["old"])))
+        sources[path], match_count = re.subn(pattern, lambda _, new=edit["new"]: new, text)
+        if match_count != 1:
+            sys.exit(f"{safeguard['name']}: expected 1 occurrence in {path.name}, found {match_count}: {edit['old']}")
+    return sources
+
+
+def find_first_failure(safeguard, libraries, arguments):
+    """Returns the lowest failing seed and the kind of its failure, or None if all seeds pass."""
+    with tempfile.TemporaryDirectory() as directory:
+        source_files = []
+        for path, text in apply_edits(safeguard).items():
+            source_files.append(Path(directory, path.name))
+            source_files[-1].write_text(text)
+        compiler = Path(os.environ["JAVA_HOME"], "bin", "javac")
+        subprocess.run([compiler, "-proc:none", "-cp", f"{libraries}/*", "-d", directory, *source_files], check=True)
+        options = ["--fail-fast", f"--seed-count={arguments.seed_count}", f"--threads={arguments.threads}"]
+        sweep = subprocess.run(
+            [ROOT / "bin" / "simulate", *options],
+            env={**os.environ, "TUTTI_SIMULATOR_CLASSPATH": f"{directory}:{libraries}/*"},
+            stdout=subprocess.PIPE,
+            text=True,
+            check=False,
+        )
+    failures = [(int(seed), kind) for seed, kind in FAILURE_LINE.findall(sweep.stdout)]
+    if sweep.returncode != 0 and not failures:
+        sys.exit(f"{safeguard['name']}: the simulator exited with {sweep.returncode}")
+    return min(failures, default=None)
+
+
+def main():
+    arguments = parse_arguments()
+    safeguards = [
+        safeguard
+        for safeguard in tomllib.loads((ROOT / "simulator" / "safeguards.toml").read_text())["safeguard"]
+        if not arguments.names or any(name in safeguard["name"] for name in arguments.names)
+    ]
+    for safeguard in safeguards:
+        apply_edits(safeguard)
+    if arguments.check:
+        return 0
+    if "JAVA_HOME" not in os.environ:
+        sys.exit("set JAVA_HOME to a JDK 25 or later")
+    missed_count = 0
+    with tempfile.TemporaryDirectory() as libraries:
+        build = ["mvn", "-q", "-B", "-pl", "simulator", "-am", "-DskipTests", "package"]
+        subprocess.run([*build, f"-Dtutti.simulatorDirectory={libraries}"], cwd=ROOT, stdout=sys.stderr, check=True)
+        print("| safeguard removed | seeds to catch | failure |\n|---|---|---|")
+        for safeguard in safeguards:
+            failure = find_first_failure(safeguard, libraries, arguments)
+            missed_count += failure is None
+            outcome = f"{failure[0] + 1} | {failure[1]}" if failure else f"over {arguments.seed_count} | not caught"
+            print(f"| {safeguard['name']} | {outcome} |", flush=True)
+    return 1 if missed_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
