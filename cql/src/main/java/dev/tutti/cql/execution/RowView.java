@@ -1,6 +1,5 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
@@ -21,6 +20,17 @@ import org.agrona.collections.IntArrayList;
  * objects. Not thread-safe.
  */
 public final class RowView {
+    private static final int SLOT_LENGTH = 3;
+    private static final int SOURCE = 0;
+    private static final int LOCATION = 1;
+    private static final int LAST_ROW_NUMBER = 2;
+    private static final int IN_ROWS = 0;
+    private static final int IN_CLUSTERING = 1;
+    private static final int IN_PARTITION_KEY = 2;
+
+    /** Values up to this length are copied as two words, which is cheaper than an array copy. */
+    private static final int SHORT_VALUE_LENGTH = 2 * Long.BYTES;
+
     private final RowCursor row = new RowCursor();
     private final AtomCursor atom = new AtomCursor();
     private final ByteReader keyReader = new ByteReader();
@@ -28,13 +38,11 @@ public final class RowView {
     private final ByteWriter clusteringValues = new ByteWriter();
     private final IntArrayList reversedRowOffsets = new IntArrayList();
 
-    /** By column id: where the value lies in the partition key, in clusteringValues or in rows. */
-    private int[] valueOffsets = {};
-
-    private int[] valueLengths = {};
-
-    /** By column id: the number of the row in which the value was found. Any other row lacks it. */
-    private long[] valueRowNumbers = {};
+    /**
+     * One slot per column id: the array that holds the value, its offset and length there, and the number of the last
+     * row for which it is valid. Row numbers only grow, so moving to the next row clears nothing.
+     */
+    private long[] slots = {};
 
     /** By clustering position: where the column's encoding ends within the row key. */
     private int[] clusteringEnds = {};
@@ -45,7 +53,10 @@ public final class RowView {
     private long nowSeconds;
     private boolean isReversed;
     private long rowNumber;
-    private long staticRowNumber;
+
+    /** Above the numbers of all rows of the result, so that the partition key and static values outlast them. */
+    private long lastRowNumber;
+
     private int staticBodyOffset;
     private int staticBodyLength;
     private boolean hasLiveStaticRow;
@@ -54,12 +65,12 @@ public final class RowView {
     /** Positions the view before the first row of a row list that answers command. */
     public void open(Table table, ReadCommand command, byte[] newRows) {
         int idLimit = table.getColumnIdLimit();
-        if (valueOffsets.length < idLimit) {
-            valueOffsets = new int[idLimit];
-            valueLengths = new int[idLimit];
-            valueRowNumbers = new long[idLimit];
+        if (clusteringEnds.length < idLimit) {
+            slots = new long[idLimit * SLOT_LENGTH];
             clusteringEnds = new int[idLimit];
         }
+        rowNumber = lastRowNumber + 1;
+        lastRowNumber = rowNumber + newRows.length + 1;
         clustering = table.getClustering();
         partitionKey = command.key().bytes();
         rows = newRows;
@@ -75,19 +86,19 @@ public final class RowView {
 
     private void locatePartitionKey(List<Column> columns) {
         if (columns.size() == 1) {
-            setValue(columns.getFirst().id(), 0, partitionKey.length);
+            setValue(columns.getFirst().id(), IN_PARTITION_KEY, 0, partitionKey.length, lastRowNumber);
             return;
         }
         keyReader.reset(partitionKey, 0, partitionKey.length);
         for (int index = 0; index < columns.size(); index++) {
             int length = keyReader.readUnsignedShort();
-            setValue(columns.get(index).id(), keyReader.skip(length + 1), length);
+            setValue(columns.get(index).id(), IN_PARTITION_KEY, keyReader.skip(length + 1), length, lastRowNumber);
         }
     }
 
     /** Loads the static row, and leaves the cursor before the first regular row. */
     private void readHeader() {
-        staticRowNumber = ++rowNumber;
+
         staticBodyLength = 0;
         staticBodyOffset = 0;
         hasLiveStaticRow = false;
@@ -100,7 +111,7 @@ public final class RowView {
             if (row.keyKind() == RowKeys.STATIC) {
                 staticBodyOffset = row.bodyOffset();
                 staticBodyLength = row.bodyLength();
-                hasLiveStaticRow = loadCells();
+                hasLiveStaticRow = loadCells(lastRowNumber);
             }
         }
     }
@@ -116,7 +127,7 @@ public final class RowView {
     public boolean next() {
         while (advance()) {
             rowNumber++;
-            if (loadCells()) {
+            if (loadCells(rowNumber)) {
                 loadClustering();
                 isAtRegularRow = true;
                 return true;
@@ -135,13 +146,13 @@ public final class RowView {
     }
 
     /** Returns whether the row has a live atom. Columns that a newer schema added count, but are not shown. */
-    private boolean loadCells() {
+    private boolean loadCells(long validRowNumber) {
         boolean isLive = false;
         for (atom.reset(row); atom.next(); ) {
             if (atom.isLive(nowSeconds)) {
                 isLive = true;
-                if (atom.columnId() < valueOffsets.length) {
-                    setValue(atom.columnId(), atom.valueOffset(), atom.valueLength());
+                if (atom.columnId() < clusteringEnds.length) {
+                    setValue(atom.columnId(), IN_ROWS, atom.valueOffset(), atom.valueLength(), validRowNumber);
                 }
             }
         }
@@ -160,7 +171,7 @@ public final class RowView {
             }
             int start = clusteringValues.length();
             column.type().decodeOrdered(keyReader, clusteringValues);
-            setValue(column.id(), start, clusteringValues.length() - start);
+            setValue(column.id(), IN_CLUSTERING, start, clusteringValues.length() - start, rowNumber);
             keyPosition += remainingLength - keyReader.remaining();
             clusteringEnds[index] = keyPosition;
         }
@@ -176,10 +187,11 @@ public final class RowView {
         keyReader.reset(inverted, 0, length);
     }
 
-    private void setValue(int columnId, int offset, int length) {
-        valueOffsets[columnId] = offset;
-        valueLengths[columnId] = length;
-        valueRowNumbers[columnId] = rowNumber;
+    private void setValue(int columnId, int source, int offset, int length, long validRowNumber) {
+        int slot = columnId * SLOT_LENGTH;
+        slots[slot + SOURCE] = source;
+        slots[slot + LOCATION] = (long) offset << Integer.SIZE | length;
+        slots[slot + LAST_ROW_NUMBER] = validRowNumber;
     }
 
     public boolean hasLiveStaticRow() {
@@ -199,19 +211,39 @@ public final class RowView {
 
     /** Appends the column's value as [bytes]. */
     public void writeValue(Column column, ByteWriter output) {
-        int id = column.id();
-        ColumnKind kind = column.kind();
-        if (kind != ColumnKind.PARTITION_KEY
-                && valueRowNumbers[id] != (kind == ColumnKind.STATIC ? staticRowNumber : rowNumber)) {
-            output.writeInt(Wire.NULL_LENGTH);
-        } else if (column.type() instanceof CollectionType collection && collection.isMultiCell()) {
+        if (column.type() instanceof CollectionType collection && collection.isMultiCell()) {
             writeCollection(column, collection, output);
         } else {
-            byte[] source = kind == ColumnKind.PARTITION_KEY
-                    ? partitionKey
-                    : kind == ColumnKind.CLUSTERING ? clusteringValues.array() : rows;
-            output.writeInt(valueLengths[id]).writeBytes(source, valueOffsets[id], valueLengths[id]);
+            writeCell(column.id(), output);
         }
+    }
+
+    /** Appends as [bytes] the value of a column that is not a non-frozen collection. */
+    public void writeCell(int columnId, ByteWriter output) {
+        int slot = columnId * SLOT_LENGTH;
+        long location = slots[slot + LOCATION];
+        if (slots[slot + LAST_ROW_NUMBER] < rowNumber) {
+            output.writeInt(Wire.NULL_LENGTH);
+            return;
+        }
+        byte[] source = switch ((int) slots[slot + SOURCE]) {
+            case IN_ROWS -> rows;
+            case IN_CLUSTERING -> clusteringValues.array();
+            default -> partitionKey;
+        };
+        int offset = (int) (location >>> Integer.SIZE);
+        int length = (int) location;
+        int start = output.reserve(Integer.BYTES + Math.max(length, SHORT_VALUE_LENGTH));
+        byte[] target = output.array();
+        Bytes.putInt(target, start, length);
+        start += Integer.BYTES;
+        if (length <= SHORT_VALUE_LENGTH && offset + SHORT_VALUE_LENGTH <= source.length) {
+            Bytes.putLong(target, start, Bytes.getLong(source, offset));
+            Bytes.putLong(target, start + Long.BYTES, Bytes.getLong(source, offset + Long.BYTES));
+        } else {
+            System.arraycopy(source, offset, target, start, length);
+        }
+        output.truncate(start + length);
     }
 
     private void writeCollection(Column column, CollectionType type, ByteWriter output) {
@@ -228,6 +260,10 @@ public final class RowView {
         }
         Bytes.putInt(output.array(), countOffset, entryCount);
         Wire.endBytes(output, fieldOffset);
+        if (entryCount == 0) {
+            output.truncate(fieldOffset);
+            output.writeInt(Wire.NULL_LENGTH);
+        }
     }
 
     /** Starts an iteration with {@link #nextCell} over a non-key column, and returns the cursor that it moves. */

@@ -54,7 +54,7 @@ public final class StatementParser {
         return parser;
     }
 
-    private static List<Token> tokenize(String text) {
+    static List<Token> tokenize(String text) {
         var lexer = new CqlLexer(CharStreams.fromString(text));
         lexer.removeErrorListeners();
         lexer.addErrorListener(THROWING_LISTENER);

@@ -69,8 +69,10 @@ public record StatementTemplate(String text, List<Literal> literals) {
         }
         boolean isNumber = isNumberStart(statement, start);
         if (!isNumber && (first == '_' || !isWordCharacter(first))) {
-            boolean isComment = first == '/' || (first == '-' && getChar(statement, start + 1) == '-');
-            return isComment || "?$_".indexOf(first) >= 0 || first > '~' ? -1 : start + 1;
+            char second = getChar(statement, start + 1);
+            boolean mayBeCommentOrDuration =
+                    first == '/' || (first == '-' && (second == '-' || isWordCharacter(second)));
+            return mayBeCommentOrDuration || "?$_".indexOf(first) >= 0 || first > '~' ? -1 : start + 1;
         }
         if (isUuid(statement, start)) {
             return start + UUID_LENGTH;

@@ -3,6 +3,7 @@ package dev.tutti.cql.read;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.types.Values;
@@ -19,11 +20,15 @@ abstract sealed class RowCollector {
 
     final Request request;
     final Selection selection;
+    final RowView row;
+    final int maxPageBytes;
     private @Nullable ByteWriter buffer;
 
     RowCollector(Request request, Selection selection) {
         this.request = request;
         this.selection = selection;
+        row = request.getShard().getRowView();
+        maxPageBytes = request.getShard().getSettings().maxPageBytes();
     }
 
     /** Adds the current row. */
@@ -50,11 +55,7 @@ abstract sealed class RowCollector {
     }
 
     final void writeCurrentRow() {
-        selection.writeRow(request, getBuffer(), MAX_RESULT_FACTOR * getMaxPageBytes());
-    }
-
-    final int getMaxPageBytes() {
-        return request.getShard().getSettings().maxPageBytes();
+        selection.writeRow(request, row, getBuffer(), MAX_RESULT_FACTOR * maxPageBytes);
     }
 
     final void respondWith(int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
@@ -80,7 +81,7 @@ abstract sealed class RowCollector {
         void addRow() {
             writeCurrentRow();
             rowCount++;
-            capacity = isPaged && getBuffer().length() >= getMaxPageBytes() ? 0 : capacity - 1;
+            capacity = isPaged && getBuffer().length() >= maxPageBytes ? 0 : capacity - 1;
         }
 
         @Override
@@ -123,12 +124,12 @@ abstract sealed class RowCollector {
 
         @Override
         void respond(byte @Nullable [] pagingState) {
-            ByteWriter row = getBuffer().clear();
+            ByteWriter values = getBuffer().clear();
             for (int index = 0; index < firstValues.length; index++) {
                 boolean isCount = Selection.COUNT.equals(selection.terms()[index]);
-                Wire.writeBytes(row, isCount ? Values.ofLong(rowCount) : firstValues[index]);
+                Wire.writeBytes(values, isCount ? Values.ofLong(rowCount) : firstValues[index]);
             }
-            respondWith(1, row, null);
+            respondWith(1, values, null);
         }
     }
 
@@ -155,7 +156,7 @@ abstract sealed class RowCollector {
             }
             int offset = getBuffer().length();
             writeCurrentRow();
-            byte[] sortKey = request.getShard().getRowView().copyRowKeyPrefix(ordering.sortColumnCount());
+            byte[] sortKey = row.copyRowKeyPrefix(ordering.sortColumnCount());
             entries.add(new Entry(sortKey, offset, getBuffer().length() - offset));
         }
 

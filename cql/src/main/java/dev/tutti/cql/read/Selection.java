@@ -6,6 +6,7 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultMetadata;
+import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.SelectContext;
 import dev.tutti.cql.parser.CqlParser.SelectorContext;
@@ -28,11 +29,13 @@ import java.util.Set;
  * The compiled selectors of a SELECT.
  *
  * @param terms one per result column; {@link #COUNT} stands for {@code COUNT(*)}
+ * @param cellColumnIds per term, the id of the column if the term is just a column of one cell, else {@link #COMPUTED}
  * @param referencedColumns the table's columns that the terms read
  */
-record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedColumns) {
+record Selection(Term[] terms, int[] cellColumnIds, ResultMetadata metadata, Set<Column> referencedColumns) {
     static final Term COUNT = _ -> Values.ofLong(0);
 
+    private static final int COMPUTED = -1;
     private static final int MAX_SELECTOR_COUNT = 2 * TableDefinition.MAX_COLUMN_COUNT;
 
     static Selection compile(TermCompiler compiler, SelectContext select) {
@@ -55,6 +58,7 @@ record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedCo
         }
         return new Selection(
                 selectors.stream().map(TypedTerm::term).toArray(Term[]::new),
+                selectors.stream().mapToInt(Selection::getCellColumnId).toArray(),
                 new ResultMetadata(
                         selectors.stream()
                                 .map(selector -> ColumnSpec.of(table, selector.name(), selector.type()))
@@ -71,6 +75,13 @@ record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedCo
             version = Bytes.combineHashes(version, column.id());
         }
         return version;
+    }
+
+    private static int getCellColumnId(TypedTerm selector) {
+        return selector.term() instanceof Term.ColumnValue(Column column)
+                        && !column.type().isMultiCell()
+                ? column.id()
+                : COMPUTED;
     }
 
     private static TypedTerm compileSelector(TermCompiler compiler, ExpressionContext expression) {
@@ -97,9 +108,13 @@ record Selection(Term[] terms, ResultMetadata metadata, Set<Column> referencedCo
     }
 
     /** Appends the current row's values. */
-    void writeRow(Request request, ByteWriter output, long maxOutputLength) {
-        for (Term term : terms) {
-            term.writeValue(request, output);
+    void writeRow(Request request, RowView row, ByteWriter output, long maxOutputLength) {
+        for (int index = 0; index < cellColumnIds.length; index++) {
+            if (cellColumnIds[index] == COMPUTED) {
+                terms[index].writeValue(request, output);
+            } else {
+                row.writeCell(cellColumnIds[index], output);
+            }
             if (output.length() > maxOutputLength) {
                 throw CqlException.limitExceeded(
                         "Use paging or select less: result size", output.length(), maxOutputLength);

@@ -53,13 +53,17 @@ enum ScalarOrder {
     SIGNED {
         @Override
         void encode(byte[] value, ByteWriter output) {
-            invertSignBit(output.writeBytes(value), value.length);
+            output.writeByte(value[0] ^ Byte.MIN_VALUE).writeBytes(value, 1, value.length - 1);
         }
 
         @Override
         void decode(ByteReader input, int fixedLength, ByteWriter output) {
-            super.decode(input, fixedLength, output);
-            invertSignBit(output, fixedLength);
+            switch (fixedLength) {
+                case Long.BYTES -> output.writeLong(input.readLong() ^ Long.MIN_VALUE);
+                case Integer.BYTES -> output.writeInt(input.readInt() ^ Integer.MIN_VALUE);
+                case Short.BYTES -> output.writeShort(input.readUnsignedShort() ^ Short.MIN_VALUE);
+                default -> output.writeByte(input.readUnsignedByte() ^ Byte.MIN_VALUE);
+            }
         }
     },
     /** The order of {@link Double#compare}: negative zero precedes zero, and all NaNs are equal and greatest. */
@@ -152,9 +156,5 @@ enum ScalarOrder {
     /** Reverses {@link #encode}; fixedLength is the length of the type's values, if they have one. */
     void decode(ByteReader input, int fixedLength, ByteWriter output) {
         output.writeBytes(input.array(), input.skip(fixedLength), fixedLength);
-    }
-
-    private static void invertSignBit(ByteWriter output, int valueLength) {
-        output.array()[output.length() - valueLength] ^= Byte.MIN_VALUE;
     }
 }

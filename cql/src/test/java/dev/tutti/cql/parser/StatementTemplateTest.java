@@ -2,12 +2,12 @@ package dev.tutti.cql.parser;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.types.Literal;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
-import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.Token;
 import org.junit.jupiter.api.Test;
 
@@ -77,9 +77,12 @@ class StatementTemplateTest {
         return literal.kind() == Literal.Kind.STRING ? Syntax.formatString(literal.text()) : literal.text();
     }
 
+    /** Returns the tokens, or nothing if the text is a syntax error. */
     private static List<String> tokenize(String text) {
-        var lexer = new CqlLexer(CharStreams.fromString(text));
-        lexer.removeErrorListeners();
-        return lexer.getAllTokens().stream().map(Token::getText).toList();
+        try {
+            return StatementParser.tokenize(text).stream().map(Token::getText).toList();
+        } catch (CqlException _) {
+            return List.of();
+        }
     }
 }
