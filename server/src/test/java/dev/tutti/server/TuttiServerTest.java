@@ -1,0 +1,185 @@
+package dev.tutti.server;
+
+import static dev.tutti.server.TestNetwork.FIRST_ADDRESS;
+import static dev.tutti.server.TestNetwork.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.NodeState;
+import dev.tutti.server.config.Configuration;
+import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.security.ClusterCredentials;
+import dev.tutti.server.warmup.WarmUp;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TuttiServerTest {
+    @TempDir
+    private Path directory;
+
+    private Configuration configuration;
+
+    @BeforeEach
+    void configureNode() {
+        configuration = Configuration.load(
+                null,
+                Map.of(
+                        "listen_address", FIRST_ADDRESS,
+                        "data_directory", directory.resolve("data").toString(),
+                        "shards", "2",
+                        "cql.client_port", Integer.toString(TestNetwork.findFreePort()),
+                        "internode.port", Integer.toString(TestNetwork.findFreePort()),
+                        "admin.port", Integer.toString(TestNetwork.findFreePort()),
+                        "client.slow_request_threshold", "0s"));
+    }
+
+    @Test
+    void reportsItsRequests() throws IOException {
+        try (TuttiServer _ = startServer();
+                AdminClient admin = createAdminClient();
+                CqlSession session = openSession()) {
+            session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+            session.execute("CREATE TABLE k.t (id text PRIMARY KEY)");
+
+            waitUntil(() -> session.execute("INSERT INTO k.t (id) VALUES ('private')").wasApplied()
+                    && !admin.call(AdminEndpoint.REQUESTS).hotPartitions().isEmpty());
+
+            var report = admin.call(AdminEndpoint.REQUESTS);
+            assertThat(report.hotPartitions().getFirst().table()).isEqualTo("k.t");
+            assertThat(report.slowRequests().getFirst().statement()).contains("k.t");
+            assertThat(report.toString()).doesNotContain("private");
+            assertThat(admin.call(AdminEndpoint.STATUS).total().servingCount()).isEqualTo(1);
+            assertThat(fetchMetrics()).containsPattern("tutti_request_duration_seconds_count\\{kind=\"write\"} [1-9]");
+            assertThat(admin.call(AdminEndpoint.VERIFY).rowCount()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void exportsEveryMetricThatTheDocumentationAndAlertRulesName() throws IOException {
+        String text = Files.readString(Path.of("../docs/monitoring.md"))
+                + Files.readString(Path.of("../packaging/prometheus-alerts.yaml"));
+        // This node has no certificate.
+        List<String> names = Pattern.compile("tutti_(?!certificate)[a-z_]+")
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+
+        try (TuttiServer _ = startServer()) {
+            assertThat(fetchMetrics()).contains(names);
+        }
+    }
+
+    @Test
+    void staysLiveButNotReadyAfterDraining() throws IOException {
+        try (TuttiServer _ = startServer();
+                AdminClient admin = createAdminClient()) {
+            assertThat(admin.isReady()).isTrue();
+
+            admin.call(AdminEndpoint.DRAIN);
+
+            assertThat(admin.isReady()).isFalse();
+            assertThat(admin.call(AdminEndpoint.NODE).state()).isEqualTo(NodeState.DRAINED);
+            assertThat(fetch("/health/live")).startsWith("HTTP/1.1 200");
+        }
+    }
+
+    @Test
+    void locksItsDirectoryAndKeepsItsShardCount() throws IOException {
+        try (TuttiServer _ = startServer()) {
+            assertThatThrownBy(this::startServer).hasMessageContaining("is in use by another node");
+        }
+
+        assertThatThrownBy(() -> TuttiServer.start(configuration.withOverrides(Map.of("shards", "3"))))
+                .hasMessageContaining("shards=3 differs from the 2 shards");
+        configuration = configuration.withOverrides(Map.of("shards", "0"));
+        try (TuttiServer server = startServer()) {
+            assertThat(server.getDataNode().getDataServices()).hasSize(2);
+        }
+    }
+
+    @Test
+    void refusesADirectoryOfAnotherFormatVersion() throws IOException {
+        Path dataDirectory = Files.createDirectory(directory.resolve("data"));
+        Files.writeString(dataDirectory.resolve("layout"), "format_version=2\nshards=2\n");
+
+        assertThatThrownBy(this::startServer)
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("reads only format_version=1");
+    }
+
+    @Test
+    void stopsAfterAnExceptionOnALoop() throws IOException {
+        try (TuttiServer server = startServer()) {
+            server.getDataNode().getShard(1).loop().execute(() -> {
+                throw new IllegalStateException("corrupt state");
+            });
+
+            assertThatThrownBy(server::awaitTermination)
+                    .isInstanceOf(NodeFailureException.class)
+                    .hasMessageContaining("corrupt state");
+        }
+        startServer().close();
+    }
+
+    @Test
+    void warmsUpWithTlsAndLeavesNoFiles() throws Exception {
+        var credentials = new ClusterCredentials(directory.resolve("credentials"))
+                .generate(List.of(FIRST_ADDRESS))
+                .getFirst();
+        var secure = Configuration.load(credentials.getConfigurationFile(), Map.of("warm_up_timeout", "60s"));
+        Path scratchDirectory = directory.resolve("scratch");
+        var checkCount = new AtomicInteger();
+
+        long requestCount = WarmUp.run(secure, scratchDirectory, () -> checkCount.incrementAndGet() > 100);
+
+        assertThat(requestCount).isPositive();
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
+    private TuttiServer startServer() throws IOException {
+        TuttiServer server = TuttiServer.start(configuration);
+        server.awaitReady();
+        return server;
+    }
+
+    private AdminClient createAdminClient() {
+        return new AdminClient(AdminClient.Options.withoutCredentials(
+                FIRST_ADDRESS, configuration.admin().port()));
+    }
+
+    private CqlSession openSession() {
+        return CqlSession.builder()
+                .addContactPoint(
+                        Sockets.createAddress(FIRST_ADDRESS, configuration.cql().clientPort()))
+                .withLocalDatacenter("dc1")
+                .build();
+    }
+
+    private String fetchMetrics() throws IOException {
+        return fetch("/metrics");
+    }
+
+    private String fetch(String path) throws IOException {
+        try (Socket socket = TestNetwork.connect(configuration.admin().port())) {
+            String request = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+            return TestNetwork.readUntilClosed(socket);
+        }
+    }
+}

@@ -1,0 +1,167 @@
+package dev.tutti.server.client;
+
+import static dev.tutti.server.TestNetwork.waitUntil;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cql.ClientChannel;
+import dev.tutti.cql.CqlConnection;
+import dev.tutti.cql.CqlService;
+import dev.tutti.server.TestNetwork;
+import dev.tutti.server.config.ClientSettings;
+import dev.tutti.server.config.SecuritySettings;
+import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.security.Tls;
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ClientListenerTest {
+    private static final long LONG_TIMEOUT_NANOS = MINUTES.toNanos(10);
+    private static final long SHORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
+    private static final int MAX_CONNECTIONS = 4;
+
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    private final NodeThreads threads = new NodeThreads("test", 2, failure::complete);
+    private final EchoService service = new EchoService();
+    private final List<Socket> sockets = new CopyOnWriteArrayList<>();
+    private ClientListener listener;
+
+    /** Echoes its input. A connection is ready once it has sent anything. */
+    private static final class EchoService implements CqlService {
+        final List<Integer> shardIndexes = new CopyOnWriteArrayList<>();
+        final AtomicLong receivedBytes = new AtomicLong();
+
+        @Override
+        public CqlConnection openConnection(int shardIndex, ClientChannel channel) {
+            shardIndexes.add(shardIndex);
+            return new CqlConnection() {
+                private boolean isReady;
+
+                @Override
+                public void receive(byte[] array, int offset, int length) {
+                    isReady = true;
+                    receivedBytes.addAndGet(length);
+                    channel.getOutput().writeBytes(array, offset, length);
+                    channel.requestFlush();
+                }
+
+                @Override
+                public boolean isReady() {
+                    return isReady;
+                }
+
+                @Override
+                public int getInFlightCount() {
+                    return 0;
+                }
+
+                @Override
+                public void close() {}
+            };
+        }
+
+        @Override
+        public void startDraining() {}
+
+        @Override
+        public int getInFlightCount() {
+            return 0;
+        }
+    }
+
+    @AfterEach
+    void closeAll() throws IOException {
+        for (Socket socket : sockets) {
+            socket.close();
+        }
+        threads.close();
+        assertThat(failure).isNotDone();
+    }
+
+    @Test
+    void spreadsConnectionsOverShardsUpToTheLimit() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        for (int i = 0; i < MAX_CONNECTIONS; i++) {
+            assertEchoes(connect());
+        }
+
+        assertThat(service.shardIndexes).containsExactlyInAnyOrder(0, 0, 1, 1);
+        assertThat(TestNetwork.readUntilClosed(connect())).isEmpty();
+        sockets.getFirst().close();
+        waitUntil(() -> listener.getConnectionCount() < MAX_CONNECTIONS);
+        assertEchoes(connect());
+    }
+
+    @Test
+    void closesAConnectionThatNeverLogsIn() throws IOException {
+        listen(SHORT_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+
+        assertThat(TestNetwork.readUntilClosed(connect())).isEmpty();
+    }
+
+    @Test
+    void stopsReadingAndThenDisconnectsAClientThatDoesNotRead() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, SHORT_TIMEOUT_NANOS);
+        Socket stalled = connect();
+        Socket healthy = connect();
+
+        var flood = CompletableFuture.runAsync(() -> writeUntilClosed(stalled));
+        while (!flood.isDone()) {
+            assertEchoes(healthy);
+        }
+
+        // The kernel's buffers and max_output_size hold far less than the overshoot limit of 128 MiB.
+        assertThat(service.receivedBytes).hasValueLessThan(64L << 20);
+        assertEchoes(healthy);
+    }
+
+    @Test
+    void resumesReadingWhenTheClientCatchesUp() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        Socket socket = connect();
+
+        var _ = CompletableFuture.runAsync(() -> writeUntilClosed(socket));
+        waitUntil(() -> service.receivedBytes.get() > 1 << 20);
+
+        socket.getInputStream().skipNBytes(100L << 20);
+    }
+
+    private void listen(long loginTimeoutNanos, long stallTimeoutNanos) throws IOException {
+        listener = new ClientListener(
+                Sockets.createAddress(TestNetwork.FIRST_ADDRESS, 0),
+                new ClientSettings(MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, 1 << 20, stallTimeoutNanos, 0, 0),
+                new Tls(SecuritySettings.DEFAULTS),
+                threads,
+                service);
+    }
+
+    private Socket connect() throws IOException {
+        Socket socket = TestNetwork.connect(listener.getAddress().getPort());
+        sockets.add(socket);
+        return socket;
+    }
+
+    private static void assertEchoes(Socket socket) throws IOException {
+        socket.getOutputStream().write(42);
+        assertThat(socket.getInputStream().read()).isEqualTo(42);
+    }
+
+    private static void writeUntilClosed(Socket socket) {
+        var block = new byte[1 << 16];
+        try {
+            while (true) {
+                socket.getOutputStream().write(block);
+            }
+        } catch (IOException _) {
+            // The connection has closed.
+        }
+    }
+}

@@ -1,0 +1,133 @@
+package dev.tutti.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ConfigurationTest {
+    /** Reserved for documentation; these tests open no socket. */
+    private static final String PUBLIC_ADDRESS = "192.0.2.1";
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void appliesFileThenOverrides() throws IOException {
+        Path file = writeFile("""
+                rack: east
+                seeds: [127.0.15.1, 127.0.15.2]
+                data_directory: data
+                requests:
+                  timeout: 1.5s
+                storage:
+                  memtable_size: 3MiB
+                """);
+
+        var configuration = Configuration.load(file, Map.of("rack", "west", "hints.enabled", "false"));
+
+        assertThat(configuration.dataNode().cluster().rack()).isEqualTo("west");
+        assertThat(configuration.dataNode().cluster().seeds()).containsExactly("127.0.15.1", "127.0.15.2");
+        assertThat(configuration.node().dataDirectory()).isEqualTo(directory.resolve("data"));
+        assertThat(configuration.dataNode().request().timeout()).isEqualTo(Duration.ofMillis(1500));
+        assertThat(configuration.dataNode().request().maxHintBytes()).isZero();
+        var storage = configuration.dataNode().storageByRangeCount().apply(16);
+        assertThat(storage.memtableBytes()).isEqualTo(3 << 20);
+        assertThat(storage.rangeCount()).isEqualTo(16);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            hints.enable            | false   | did you mean hints.enabled?
+            memtable_size           | 1MiB    | did you mean storage.memtable_size?
+            requests.timeout        | 2       | requests.timeout=2 is invalid: expected a non-negative number with one of the units ns
+            requests.timeout        | -2s     | non-negative
+            requests.timeout        | 999999d | fits 63 bits
+            storage.memtable_size   | 4MB     | B, KiB, MiB, GiB, TiB
+            client.max_output_size  | 8GiB    | expected at most
+            admin.port              | 70000   | port must be from 1 to 65535: 70000
+            hints.enabled           | no      | expected true or false
+            cluster.range_count     | 100     | must be a power of two
+            listen_address          | 0.0.0.0 | one address that peers can reach
+            rack                    | ''      | non-empty
+            """)
+    void namesTheCauseOfAnInvalidSetting(String key, String value, String expectedMessage) {
+        assertThatThrownBy(() -> Configuration.load(null, Map.of(key, value)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rack: a\nrack: b", "admin.port: 1\nadmin:\n  port: 2", "- rack", "rack: [", "hints:"})
+    void refusesMalformedFile(String content) throws IOException {
+        Path file = writeFile(content);
+
+        assertThatThrownBy(() -> Configuration.load(file, Map.of())).isInstanceOf(ConfigurationException.class);
+    }
+
+    @Test
+    void requiresCredentialsOrInsecureBeyondLoopback() {
+        var secured = Configuration.load(
+                null, Map.of("listen_address", PUBLIC_ADDRESS, "security.credentials_directory", "credentials"));
+
+        assertThatThrownBy(() -> Configuration.load(null, Map.of("listen_address", PUBLIC_ADDRESS)))
+                .hasMessageContaining("tutti init");
+        assertThatThrownBy(() -> secured.withOverrides(Map.of("security.internode_tls", "false")))
+                .hasMessageContaining("--insecure");
+        assertThat(Configuration.load(null, Map.of("listen_address", PUBLIC_ADDRESS, "insecure", "true")))
+                .isNotNull();
+    }
+
+    @Test
+    void replacesOwnAddressUnlessAnotherIsNamed() {
+        var own = Configuration.load(null, Map.of("listen_address", "127.0.15.1", "replace", "true"));
+        var other = own.withOverrides(Map.of("replace_address", "127.0.15.2"));
+
+        assertThat(own.dataNode().cluster().replacedAddress()).isEqualTo("127.0.15.1");
+        assertThat(other.dataNode().cluster().replacedAddress()).isEqualTo("127.0.15.2");
+    }
+
+    @Test
+    void dividesMemoryAmongShards() {
+        long heapBytes = 512 << 20;
+        var budget = new MemoryBudget(heapBytes, 2);
+        var storage = budget.createStorageSettings(16);
+
+        long shardBytes = 3 * storage.memtableBytes()
+                + storage.partitionCacheBytes()
+                + storage.indexCacheBytes()
+                + budget.computeHintBytes()
+                + budget.createRequestSettings(0).maxInFlightBytes()
+                + budget.createCqlSettings().maxInFlightBytesPerShard();
+
+        assertThat(2 * shardBytes).isLessThan(heapBytes * 2 / 3);
+    }
+
+    @Test
+    void documentsExactlyTheKeysThatExist() throws IOException {
+        List<String> documentedKeys = Pattern.compile("(?m)^\\| `([a-z_.]+)` \\|")
+                .matcher(Files.readString(Path.of("../docs/configuration.md")))
+                .results()
+                .map(match -> match.group(1))
+                .toList();
+
+        assertThat(documentedKeys)
+                .containsExactlyInAnyOrderElementsOf(
+                        Configuration.getDefaultsByKey().keySet());
+    }
+
+    private Path writeFile(String content) throws IOException {
+        return Files.writeString(directory.resolve("tutti.yaml"), content);
+    }
+}

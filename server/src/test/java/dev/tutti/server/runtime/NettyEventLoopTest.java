@@ -1,0 +1,106 @@
+package dev.tutti.server.runtime;
+
+import static dev.tutti.server.TestNetwork.TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.runtime.WorkClass;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class NettyEventLoopTest {
+    private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+
+    @AutoClose
+    private final NodeThreads threads = new NodeThreads("test", 1, failure::complete);
+
+    private final NettyEventLoop loop = threads.getShardLoops().getFirst();
+
+    @Test
+    void flushesAfterTasksAndAfterBatchTasks() {
+        var order = new ArrayList<String>();
+        var flushed = new CompletableFuture<List<String>>();
+
+        loop.execute(() -> {
+            loop.runFlush(() -> flushed.complete(List.copyOf(order)));
+            loop.runAfterBatch(() -> {
+                order.add("after batch");
+                loop.runAfterBatch(() -> order.add("nested"));
+            });
+            loop.execute(() -> order.add("task"));
+        });
+
+        assertThat(flushed).succeedsWithin(TIMEOUT).isEqualTo(List.of("task", "after batch", "nested"));
+    }
+
+    @Test
+    void runsTimersWhileATaskRequeuesItself() {
+        var fired = new CompletableFuture<Boolean>();
+
+        loop.execute(() -> {
+            loop.schedule(0, () -> fired.complete(false)).cancel();
+            loop.schedule(1_000_000, () -> fired.complete(true));
+            requeueUntilDone(fired);
+        });
+
+        assertThat(fired).succeedsWithin(TIMEOUT).isEqualTo(true);
+    }
+
+    @Test
+    void runsLogTasksInOrderAndCompletesThemOnTheLoop() {
+        var completions = new ArrayList<Integer>();
+        var lastThreadName = new CompletableFuture<String>();
+
+        loop.execute(() -> {
+            IntStream.range(0, 100)
+                    .forEach(index -> loop.requireSuccess(
+                            loop.submitBlocking(WorkClass.LOG, () -> index).thenAccept(completions::add)));
+            var _ = loop.submitBlocking(WorkClass.LOG, () -> {
+                        throw new IOException("expected");
+                    })
+                    .exceptionally(
+                            _ -> lastThreadName.complete(Thread.currentThread().getName()));
+        });
+
+        assertThat(lastThreadName).succeedsWithin(TIMEOUT).isEqualTo("test-shard-0");
+        assertThat(completions).hasSize(100).isSorted();
+    }
+
+    @Test
+    void runsNothingAfterATimerThrows() {
+        var expected = new IllegalStateException("corrupt state");
+        var laterTask = new CompletableFuture<Boolean>();
+
+        loop.execute(() -> loop.schedule(0, () -> {
+            loop.execute(() -> laterTask.complete(true));
+            throw expected;
+        }));
+
+        assertThat(failure).succeedsWithin(TIMEOUT).isSameAs(expected);
+        threads.close();
+        assertThat(laterTask).isNotDone();
+    }
+
+    @Test
+    void stopsWhenABlockingTaskThrowsAnError() {
+        var expected = new AssertionError("broken invariant");
+
+        loop.execute(() -> {
+            var _ = loop.submitBlocking(WorkClass.BACKGROUND, () -> {
+                throw expected;
+            });
+        });
+
+        assertThat(failure).succeedsWithin(TIMEOUT).isSameAs(expected);
+    }
+
+    private void requeueUntilDone(CompletableFuture<?> future) {
+        if (!future.isDone()) {
+            loop.execute(() -> requeueUntilDone(future));
+        }
+    }
+}

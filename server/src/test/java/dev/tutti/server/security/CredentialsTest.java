@@ -1,0 +1,99 @@
+package dev.tutti.server.security;
+
+import static dev.tutti.server.TestNetwork.FIRST_ADDRESS;
+import static dev.tutti.server.TestNetwork.SECOND_ADDRESS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.cql.Authenticator.LoginResult;
+import dev.tutti.server.config.Configuration;
+import dev.tutti.server.config.ConfigurationException;
+import dev.tutti.server.config.SecuritySettings;
+import dev.tutti.server.security.NodeCredentials.Account;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CredentialsTest {
+    private ClusterCredentials cluster;
+    private NodeCredentials node;
+    private String adminPassword;
+
+    @BeforeEach
+    void generateCredentials(@TempDir Path directory) throws IOException, GeneralSecurityException {
+        cluster = new ClusterCredentials(directory);
+        node = cluster.generate(List.of(FIRST_ADDRESS)).getFirst();
+        adminPassword = Files.readString(cluster.getPasswordFile(Account.ADMIN));
+    }
+
+    @Test
+    void givesNodesNoPasswordAndNoCaKey() throws IOException {
+        String caKey = Files.readString(cluster.directory().resolve("ca-key.pem"));
+
+        try (Stream<Path> files = Files.list(node.directory())) {
+            for (Path file : files.toList()) {
+                assertThat(file).content().doesNotContain(adminPassword, caKey);
+                assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
+            }
+        }
+    }
+
+    @Test
+    void addsANodeWithTheSameCaPasswordAndSeeds() throws Exception {
+        NodeCredentials added = cluster.generate(List.of(SECOND_ADDRESS)).getFirst();
+
+        var configuration = Configuration.load(added.getConfigurationFile(), Map.of());
+        assertThat(configuration.node().listenAddress()).isEqualTo(SECOND_ADDRESS);
+        assertThat(configuration.node().seeds()).containsExactly(FIRST_ADDRESS);
+        assertThat(configuration.security().credentialsDirectory()).isEqualTo(added.directory());
+        assertThat(added.getCaFile()).hasSameTextualContentAs(node.getCaFile());
+        assertThat(new PasswordAuthenticator(added.directory()).findAccount("admin", adminPassword))
+                .contains(Account.ADMIN);
+    }
+
+    @Test
+    void checksPasswordsOfRolesAndOfTheAdministrator() {
+        var authenticator = new PasswordAuthenticator(node.directory());
+        String hash = authenticator.hashPassword("secret").join();
+
+        assertThat(authenticator.checkPassword("app", "secret", hash).join()).isEqualTo(LoginResult.ACCEPTED);
+        assertThat(authenticator.checkPassword("app", "Secret", hash).join()).isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator.checkPassword("app", "secret", null).join()).isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator.checkPassword("app", "", "malformed").join()).isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator.checkPassword("admin", "secret", hash).join()).isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator.checkPassword("admin", adminPassword, null).join())
+                .isEqualTo(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
+    }
+
+    @Test
+    void forgetsARotatedPassword() throws Exception {
+        var authenticator = new PasswordAuthenticator(node.directory());
+        var _ = authenticator.checkPassword("admin", adminPassword, null).join();
+
+        Files.delete(cluster.getPasswordFile(Account.ADMIN));
+        var _ = cluster.generate(List.of(FIRST_ADDRESS));
+        authenticator.reloadAccounts();
+
+        assertThat(authenticator.checkPassword("admin", adminPassword, null).join())
+                .isEqualTo(LoginResult.REJECTED);
+    }
+
+    @Test
+    void refusesAKeyThatDoesNotMatchItsCertificate() throws IOException, GeneralSecurityException {
+        var identity = PemFiles.parseIdentity(Files.readString(node.getIdentityFile()));
+        String otherKey = Files.readString(cluster.directory().resolve("ca-key.pem"));
+        Files.writeString(node.getIdentityFile(), identity.formatCertificate() + otherKey);
+
+        assertThatThrownBy(() -> new Tls(new SecuritySettings(node.directory(), true, true)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContaining("does not belong to the certificate");
+    }
+}
