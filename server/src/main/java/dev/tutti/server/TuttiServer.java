@@ -50,6 +50,12 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
 
+    /**
+     * Closing a connection fails the requests that are on their way. Drivers react to the announcement within about a
+     * second, so draining closes only connections that have been idle for longer.
+     */
+    private static final Duration DRAIN_IDLE_PERIOD = Duration.ofSeconds(2);
+
     /** The time for the peers to hear that this node stops, and to stop sending it requests. */
     private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
 
@@ -145,10 +151,12 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         listener.stopAccepting();
         services.dataNode().getCluster().setLocalStatus(NodeStatus.DRAINING);
         services.cql().startDraining();
-        boolean isComplete = waitUntil(Duration.ofNanos(configuration.client().drainTimeoutNanos()), () -> {
+        long deadlineNanos = System.nanoTime() + configuration.client().drainTimeoutNanos();
+        boolean isComplete;
+        do {
             listener.closeIdleConnections();
-            return listener.getConnectionCount() == 0;
-        });
+            isComplete = waitUntil(DRAIN_IDLE_PERIOD, () -> listener.getConnectionCount() == 0);
+        } while (!isComplete && !stopRequest.isDone() && System.nanoTime() - deadlineNanos < 0);
         state = NodeState.DRAINED;
         LOGGER.info(isComplete ? "Drained" : "Drained, but some clients are still connected");
     }

@@ -53,10 +53,12 @@ class TuttiServerTest {
         try (TuttiServer _ = startServer();
                 AdminClient admin = createAdminClient();
                 CqlSession session = openSession()) {
-            session.execute("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+            session.execute(
+                    "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
             session.execute("CREATE TABLE k.t (id text PRIMARY KEY)");
 
-            waitUntil(() -> session.execute("INSERT INTO k.t (id) VALUES ('private')").wasApplied()
+            waitUntil(() -> session.execute("INSERT INTO k.t (id) VALUES ('private')")
+                            .wasApplied()
                     && !admin.call(AdminEndpoint.REQUESTS).hotPartitions().isEmpty());
 
             var report = admin.call(AdminEndpoint.REQUESTS);

@@ -68,10 +68,17 @@ final class EventBroadcaster {
         typesBySubscriber.remove(subscriber);
     }
 
+    /**
+     * A draining node is also announced as removed. Drivers ignore DOWN while their connections work, and only a removal
+     * makes them finish their requests and then disconnect. They add the node again on UP.
+     */
     void handleStatusChange(int nodeId, NodeStatus status) {
         NodeInfo node = metadata.getNode(nodeId);
         if (node != null && NodeRows.isAdvertised(node) && status != NodeStatus.STARTING) {
             broadcastNodeEvent(EventType.STATUS_CHANGE, status == NodeStatus.SERVING ? "UP" : "DOWN", node);
+            if (status == NodeStatus.DRAINING) {
+                broadcastNodeEvent(EventType.TOPOLOGY_CHANGE, "REMOVED_NODE", node);
+            }
         }
     }
 

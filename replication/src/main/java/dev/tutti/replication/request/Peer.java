@@ -10,6 +10,8 @@ final class Peer {
         HEALTHY,
         /** It recently answered late or refused. */
         AVOIDED,
+        /** It is starting, and so slow until its code is compiled, or about to stop. */
+        NOT_SERVING,
         /** It offered this read an answer that is only vouched for. */
         VOUCHED,
         /** It has not answered any read for longer than the hedge delay. */

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -136,7 +137,11 @@ abstract class ReadAttempt extends Attempt {
         if ((vouchedMask & (1 << slot)) != 0) {
             return Peer.Rank.VOUCHED;
         }
-        return route.peers[slot].getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos());
+        Peer peer = route.peers[slot];
+        Peer.Rank rank = peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos());
+        return rank != Peer.Rank.SILENT && coordinator.shard.cluster().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
+                ? Peer.Rank.NOT_SERVING
+                : rank;
     }
 
     private void ask(int slot, long nowNanos) {

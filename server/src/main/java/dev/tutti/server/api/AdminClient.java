@@ -6,7 +6,9 @@ import dev.tutti.server.security.PemFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -96,7 +98,15 @@ public final class AdminClient implements AutoCloseable {
     }
 
     private HttpRequest.Builder createRequest(String path) {
-        return HttpRequest.newBuilder(URI.create((options.caFile() == null ? "http://" : "https://") + options + path));
+        // The node accepts only listed DNS names as Host, and its certificate names its IP address.
+        try {
+            String authority = NetUtil.toSocketAddressString(
+                    InetAddress.getByName(options.host()).getHostAddress(), options.port());
+            return HttpRequest.newBuilder(
+                    URI.create((options.caFile() == null ? "http://" : "https://") + authority + path));
+        } catch (UnknownHostException e) {
+            throw new AdminException("cannot resolve host=" + options.host(), e);
+        }
     }
 
     private HttpResponse<byte[]> send(HttpRequest.Builder request) {

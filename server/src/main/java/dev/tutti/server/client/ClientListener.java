@@ -62,7 +62,7 @@ public final class ClientListener {
         Sockets.close(serverChannel);
     }
 
-    /** Starts to close every connection that has no request in flight. */
+    /** Starts to close every connection that has been idle since the previous call. */
     public void closeIdleConnections() {
         for (Shard shard : shards) {
             shard.loop()

@@ -42,6 +42,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     private @Nullable Cancellable stallTimeout;
     private boolean isFlushQueued;
     private boolean isClosing;
+    private boolean hasNewInput = true;
 
     ClientSocket(
             NettyEventLoop loop,
@@ -62,15 +63,17 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
         });
     }
 
-    /** Closes the socket if no request is in flight on it. */
+    /** Closes the socket if no request is in flight on it, and none has arrived since the previous call. */
     void closeIfIdle() {
-        if (connection.getInFlightCount() == 0) {
+        if (!hasNewInput && connection.getInFlightCount() == 0) {
             closeAfterFlush();
         }
+        hasNewInput = false;
     }
 
     @Override
     protected void handleInput(ByteBuf input) {
+        hasNewInput = true;
         byte[] piece = INPUT_PIECE.get();
         while (input.isReadable() && !isClosing) {
             int length = Math.min(input.readableBytes(), piece.length);

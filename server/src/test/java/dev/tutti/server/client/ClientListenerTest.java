@@ -137,7 +137,8 @@ class ClientListenerTest {
     private void listen(long loginTimeoutNanos, long stallTimeoutNanos) throws IOException {
         listener = new ClientListener(
                 Sockets.createAddress(TestNetwork.FIRST_ADDRESS, 0),
-                new ClientSettings(MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, 1 << 20, stallTimeoutNanos, 0, 0),
+                new ClientSettings(
+                        MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, 1 << 20, stallTimeoutNanos, 0, 0),
                 new Tls(SecuritySettings.DEFAULTS),
                 threads,
                 service);

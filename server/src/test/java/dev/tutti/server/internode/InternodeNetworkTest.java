@@ -206,7 +206,8 @@ class InternodeNetworkTest {
         Path foreignDirectory =
                 foreign.generate(List.of(FIRST_ADDRESS)).getFirst().directory();
         Files.copy(cluster.getCaFile(), foreignDirectory.resolve("ca.pem"), StandardCopyOption.REPLACE_EXISTING);
-        TestNode second = startNode(SECOND_ADDRESS, cluster.getNode(SECOND_ADDRESS).directory());
+        TestNode second =
+                startNode(SECOND_ADDRESS, cluster.getNode(SECOND_ADDRESS).directory());
 
         try (TestNode foreignNode = startNode(FIRST_ADDRESS, foreignDirectory)) {
             assertRefused(foreignNode, second);
@@ -245,7 +246,8 @@ class InternodeNetworkTest {
         Socket socket = TestNetwork.connect(port);
         var frames = new FrameWriter();
         frames.addMessage(MessageType.READ_REQUEST, new ByteWriter().writeSizedBytes(PAYLOAD));
-        socket.getOutputStream().write(new Handshake("", SECOND, FIRST, "").encode().toByteArray());
+        socket.getOutputStream()
+                .write(new Handshake("", SECOND, FIRST, "").encode().toByteArray());
         assertThat(socket.getInputStream().read()).isNotNegative();
         socket.getOutputStream().write(frames.seal().toByteArray());
         waitUntil(() -> !first.requests.isEmpty());

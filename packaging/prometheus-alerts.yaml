@@ -1,0 +1,76 @@
+# Example Prometheus rules. docs/runbook.md says what to do about each failure.
+groups:
+  - name: tutti
+    rules:
+      - alert: TuttiNodeDown
+        expr: 'up{job="tutti"} == 0'
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The node does not answer. Restart, replace or remove it.'
+      - alert: TuttiLatencyHigh
+        expr: 'histogram_quantile(0.99, sum by (instance, kind, le) (rate(tutti_request_duration_seconds_bucket{kind!="other"}[1m]))) > 0.005'
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'p99 latency is above 5 ms.'
+      - alert: TuttiRequestsFail
+        expr: 'sum by (instance) (rate(tutti_request_errors_total{error=~"unavailable|overloaded|server_error|.*_timeout|.*_failure"}[1m])) / sum by (instance) (rate(tutti_request_duration_seconds_count[1m])) > 0.001'
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'More than 0.1% of the requests fail.'
+      - alert: TuttiRepairLagHigh
+        expr: 'tutti_repair_lag_seconds > 300'
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Copies have not been confirmed equal for five minutes. `tutti status` names the cause.'
+      - alert: TuttiRangesNotReady
+        expr: 'tutti_unready_ranges > 0'
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The node answers no reads for some of its ranges.'
+      - alert: TuttiHintsDropped
+        expr: 'rate(tutti_hints_dropped_total[5m]) > 0'
+        for: 15m
+        labels: {severity: info}
+        annotations:
+          summary: 'A replica misses more writes than hints can hold. Anti-entropy will deliver them.'
+      - alert: TuttiTombstonesAccumulate
+        expr: 'deriv(tutti_tombstones[1h]) > 0 and tutti_repair_lag_seconds > 3600'
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Tombstones cannot be purged until every replica has caught up.'
+      - alert: TuttiCompactionBehind
+        expr: 'tutti_compaction_debt_bytes > 10e9 and deriv(tutti_compaction_debt_bytes[30m]) > 0'
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'Compaction debt is above 10 GB and growing.'
+      - alert: TuttiDiskLow
+        expr: 'tutti_disk_usable_bytes < 0.3 * tutti_storage_file_bytes or predict_linear(tutti_disk_usable_bytes[6h], 86400) < 0'
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The disk has too little room for compaction, or fills within a day.'
+      - alert: TuttiClockOffset
+        expr: 'abs(tutti_clock_offset_seconds) > 0.25 or tutti_clock_trusted == 0'
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The clock differs from the peers. At cluster.max_clock_offset the node stops coordinating.'
+      - alert: TuttiAuditFoundLoss
+        expr: 'increase(tutti_audit_repaired_rows_total[1h]) > 0'
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: 'The audit restored rows that this replica had lost. Check its disk.'
+      - alert: TuttiCertificateExpires
+        expr: 'tutti_certificate_expiry_timestamp_seconds - time() < 30 * 86400'
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: 'The certificate expires within 30 days. Renew it with `tutti init`.'
