@@ -1,0 +1,235 @@
+package dev.tutti.replication.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.simulation.ImmediateBackgroundScheduler;
+import dev.tutti.core.simulation.NetworkConditions;
+import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageException;
+import dev.tutti.storage.StorageSettings;
+import dev.tutti.storage.engine.LsmEngine;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Transfers between two real storage engines on a simulated network. */
+class TransferTest {
+    private static final int RANGE_COUNT = 2;
+    private static final int TABLE_ID = 1;
+    private static final int VALUE_BYTES = 100;
+    private static final TransferSettings SETTINGS =
+            new TransferSettings(8 << 10, 4 << 10, 64 << 10, 2, Duration.ofSeconds(1));
+    private static final TransferScope ALL_ATOMS = createScope(0, 0);
+
+    private final Simulation simulation = new Simulation(1);
+    private final TransferContext sender = startShard("10.0.0.1");
+    private final TransferContext receiver = startShard("10.0.0.2");
+    private final TransferSource source = new TransferSource(sender);
+
+    TransferTest() {
+        source.start();
+    }
+
+    @Test
+    void copiesEverythingToEmptyReceiverAsFiles() {
+        writePartitions(sender, 2_000, _ -> true);
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(2_000).isEqualTo(hashRows(sender));
+        assertThat(receiver.storage().getStatistics().writeCount()).isZero();
+    }
+
+    @Test
+    void sendsOnlyMissingRowsAndDigestsOfSimilarSize() {
+        writePartitions(sender, 2_000, _ -> true);
+        writePartitions(receiver, 2_000, index -> index % 100 != 0);
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(20);
+        assertThat(sender.counters().getSentDigestBytes() + receiver.counters().getSentDigestBytes())
+                .isLessThan(2 * 20 * VALUE_BYTES);
+    }
+
+    @Test
+    void sendsOneChangedRowOfWidePartition() {
+        for (TransferContext shard : List.of(sender, receiver)) {
+            write(
+                    shard,
+                    IntStream.range(0, 2_000)
+                            .mapToObj(row -> createWrite(0, row, 10))
+                            .toList());
+        }
+        write(sender, List.of(createWrite(0, 777, 20)));
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(1);
+    }
+
+    @Test
+    void exposesPartitionThatSpansPagesAtOnce() {
+        write(
+                sender,
+                IntStream.range(0, 2_000)
+                        .mapToObj(row -> createWrite(0, row, 10))
+                        .toList());
+
+        CompletableFuture<Void> pull = pull(ALL_ATOMS, () -> {});
+        simulation.runUntil(() -> {
+            assertThat(hashRows(receiver).size()).isIn(0, 2_000);
+            return pull.isDone();
+        });
+
+        assertThat(hashRows(receiver)).hasSize(2_000);
+    }
+
+    @Test
+    void appliesEachRangesOwnLowerBound() {
+        writePartitions(sender, 100, _ -> true);
+
+        simulation.await(pull(createScope(9, 10), () -> {}));
+
+        long expectedCount = IntStream.range(0, 100)
+                .filter(index -> Tokens.getRange(createWrite(index, 0, 10).key().token(), RANGE_COUNT) == 0)
+                .count();
+        assertThat(hashRows(receiver)).hasSize((int) expectedCount);
+    }
+
+    @Test
+    void stopsComparingWhenReceiverHasFarMoreRows() {
+        writePartitions(sender, 10_000, index -> index < 5);
+        writePartitions(receiver, 10_000, index -> index >= 5);
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(10_000);
+        assertThat(receiver.counters().getScannedBytes()).isLessThan(2_000 * VALUE_BYTES);
+    }
+
+    @Test
+    void toleratesDuplicatedAndDelayedMessages() {
+        writePartitions(sender, 1_000, _ -> true);
+        simulation.getNetwork().setConditions(new NetworkConditions(0, 0.5, 0.5, Duration.ofMillis(50)));
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+    }
+
+    @Test
+    void exposesNothingThatGuardRefuses() {
+        writePartitions(sender, 200, _ -> true);
+
+        CompletableFuture<Void> pull = pull(ALL_ATOMS, () -> {
+            throw new TransferException("refused");
+        });
+        simulation.runUntil(pull::isDone);
+
+        assertThatThrownBy(pull::join).hasRootCauseMessage("refused");
+        assertThat(hashRows(receiver)).isEmpty();
+    }
+
+    @Test
+    void refusesSessionsBeyondLimitUntilIdleOnesExpire() {
+        for (int count = 0; count < SETTINGS.maxSessionCount(); count++) {
+            simulation.await(openSession(ALL_ATOMS));
+        }
+        CompletableFuture<?> refused = openSession(ALL_ATOMS);
+        simulation.runFor(SETTINGS.timeout().multipliedBy(3));
+
+        assertThat(refused).isCompletedExceptionally();
+        assertThat(simulation.await(openSession(ALL_ATOMS)).firstPage().rowCount())
+                .isZero();
+    }
+
+    private TransferContext startShard(String address) {
+        SimulatedProcess process = simulation.addMachine(address).startProcess();
+        EventLoop loop = process.getLoop(0);
+        var scheduler = new ImmediateBackgroundScheduler(loop);
+        var settings = StorageSettings.createDefault(RANGE_COUNT, 64 << 20);
+        StorageEngine storage = simulation.await(Futures.callOn(
+                loop, () -> LsmEngine.open(Path.of("/data"), loop, process.getFileSystem(), scheduler, settings)));
+        var rpc = new Rpc(loop, process.getTransport(0));
+        return new TransferContext(SETTINGS, loop, rpc, storage, scheduler, RANGE_COUNT, new TransferCounters());
+    }
+
+    private CompletableFuture<TransferSource.OpenedSession> openSession(TransferScope scope) {
+        return Futures.callOn(sender.loop(), () -> source.open(scope, () -> true, () -> {}));
+    }
+
+    private CompletableFuture<Void> pull(TransferScope scope, ImportGuard guard) {
+        return openSession(scope)
+                .thenComposeAsync(
+                        session -> new TransferReceiver(
+                                        receiver, sender.rpc().getLocalEndpoint(), scope, session, guard)
+                                .run(),
+                        receiver.loop());
+    }
+
+    private void writePartitions(TransferContext shard, int partitionCount, IntPredicate isWritten) {
+        write(
+                shard,
+                IntStream.range(0, partitionCount)
+                        .filter(isWritten)
+                        .mapToObj(index -> createWrite(index, 0, 10))
+                        .toList());
+    }
+
+    private void write(TransferContext shard, List<Mutation> mutations) {
+        var callback = new RowImporter(shard, ALL_ATOMS, () -> {});
+        simulation.await(Futures.callOn(shard.loop(), () -> {
+            mutations.forEach(mutation -> shard.storage().write(mutation, callback));
+            return callback.finish();
+        }));
+    }
+
+    private static TransferScope createScope(long... minStamps) {
+        return new TransferScope(Purpose.REPAIR, List.of(TABLE_ID), new int[] {0, 1}, minStamps, null, null);
+    }
+
+    private static Mutation createWrite(int partition, int row, long stamp) {
+        var writer = new RowListWriter();
+        writer.beginRow(RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()));
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, stamp, Atoms.NO_EXPIRY, new byte[VALUE_BYTES], 0, VALUE_BYTES);
+        writer.endRow();
+        var key = PartitionKey.of(TABLE_ID, new ByteWriter().writeInt(partition).toByteArray());
+        var mutation = new Mutation(key, writer.output().toByteArray());
+        mutation.assignStamp(stamp);
+        return mutation;
+    }
+
+    private static List<Long> hashRows(TransferContext shard) {
+        var hashes = new ArrayList<Long>();
+        try (var scanner = new ScopedScanner(shard, ALL_ATOMS)) {
+            while (scanner.next()) {
+                hashes.add(scanner.computeRowHash());
+            }
+        } catch (StorageException e) {
+            throw new UncheckedIOException(e);
+        }
+        return hashes;
+    }
+}
