@@ -12,12 +12,16 @@ import java.util.function.Consumer;
  * purge, and the data of ranges that have moved away. Confined to the shard's event loop.
  */
 final class Discarder {
+    /** A discard costs a flush, so the ranges that a long move hands over are dropped in batches. */
+    private static final int CLEANUP_INTERVAL_TICKS = 10;
+
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
     private final Sealer sealer;
     private final Runnable progressListener;
     private boolean isRunning;
+    private long nextCleanupNanos;
 
     Discarder(
             ConvergenceContext context,
@@ -30,6 +34,7 @@ final class Discarder {
         this.store = store;
         this.sealer = sealer;
         this.progressListener = progressListener;
+        nextCleanupNanos = context.getNowNanos();
     }
 
     /** Durably starts a rebuild of the damaged ranges, and only then lets storage serve them again. */
@@ -62,7 +67,9 @@ final class Discarder {
                     .toList();
             if (!isRunning && !remaining.isEmpty()) {
                 discardOldAtoms(keyspace, remaining);
-            } else if (!isRunning && !keyspace.obsoleteRanges.isEmpty()) {
+            } else if (!isRunning
+                    && !keyspace.obsoleteRanges.isEmpty()
+                    && context.getNowNanos() - nextCleanupNanos >= 0) {
                 discardObsoleteRanges(keyspace);
             }
         }
@@ -105,13 +112,14 @@ final class Discarder {
     }
 
     private void discardObsoleteRanges(KeyspaceReplicas keyspace) {
-        var ranges = (BitSet) keyspace.obsoleteRanges.clone();
-        long epoch = context.getMetadata().getEpoch();
-        runDiscard(keyspace, ranges, Long.MAX_VALUE, isDiscarded -> {
-            // In a later epoch a range may have returned, taken writes and left again.
-            if (isDiscarded && epoch == context.getMetadata().getEpoch()) {
-                keyspace.obsoleteRanges.andNot(ranges);
+        nextCleanupNanos = context.getNowNanos()
+                + CLEANUP_INTERVAL_TICKS * context.settings().getTickNanos();
+        keyspace.discardingRanges.or(keyspace.obsoleteRanges);
+        runDiscard(keyspace, keyspace.obsoleteRanges, Long.MAX_VALUE, isDiscarded -> {
+            if (isDiscarded) {
+                keyspace.obsoleteRanges.andNot(keyspace.discardingRanges);
             }
+            keyspace.discardingRanges.clear();
         });
     }
 

@@ -12,6 +12,9 @@ final class KeyspaceReplicas {
     /** Ranges that have moved away and whose data has yet to be discarded. Persisted. */
     final BitSet obsoleteRanges = new BitSet();
 
+    /** The obsolete ranges whose data the running discard covers. */
+    final BitSet discardingRanges = new BitSet();
+
     private final int shardCount;
     private final @Nullable RangeReplica[] replicasByRange;
     private List<RangeReplica> replicas = List.of();

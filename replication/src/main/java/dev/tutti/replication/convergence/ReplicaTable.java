@@ -174,6 +174,7 @@ final class ReplicaTable {
             if (replica != null && replica.admissionEpoch != admissionEpoch) {
                 retire(replica);
                 keyspace.obsoleteRanges.set(range);
+                keyspace.discardingRanges.clear(range);
                 replica = null;
                 hasChanged = true;
             }

@@ -47,6 +47,8 @@ final class Round {
             if (link != null
                     && link.replica.step != Step.DISCARD
                     && report.watermarks()[row] > link.replica.getMaxSourceWatermark()) {
+                // The rebuild must discard up to here, whichever peer answers first.
+                link.replica.watermark = Math.max(link.replica.watermark, report.watermarks()[row]);
                 overtaken.add(link.replica);
             }
         }
@@ -55,6 +57,7 @@ final class Round {
 
     /** Records the peer's state, and compares totals. */
     CompletableFuture<Void> run() {
+        peer.links.forEach(link -> link.reportedFlags = 0);
         for (int row = 0; row < links.length; row++) {
             Link link = links[row];
             if (link != null) {
@@ -92,14 +95,21 @@ final class Round {
         } else {
             link.reportedCompleteStamp = Convergence.NO_WATERMARK;
         }
-        if (replica.step == Step.DISCARD
-                && replica.discardBound == RangeReplica.NO_DISCARD_BOUND
-                && SourceFlags.has(link.reportedFlags, SourceFlags.WHOLE)) {
-            // No replica's completeStamp from before the new member's admission exceeds the peer's seal.
-            replica.discardBound = replica.isNewMember ? response.times().seal() : link.reportedWatermark;
+        if (replica.step == Step.DISCARD && !replica.isBusy && SourceFlags.has(link.reportedFlags, SourceFlags.WHOLE)) {
+            raiseDiscardBound(replica, link.reportedWatermark);
         }
         if (link.hasTotalOffset && !replica.keyspace.sums.hasTotalAt(response.stamp())) {
             link.hasTotalOffset = response.stamp() <= link.syncedStamp;
+        }
+    }
+
+    private void raiseDiscardBound(RangeReplica replica, long peerWatermark) {
+        if (!replica.isNewMember) {
+            replica.watermark = Math.max(replica.watermark, peerWatermark);
+            replica.discardBound = replica.watermark;
+        } else if (replica.discardBound == RangeReplica.NO_DISCARD_BOUND) {
+            // No replica's completeStamp from before the new member's admission exceeds the peer's seal.
+            replica.discardBound = response.times().seal();
         }
     }
 
