@@ -80,7 +80,7 @@ final class Discarder {
         return replica.step == Step.DISCARD
                 && replica.discardBound != RangeReplica.NO_DISCARD_BOUND
                 && !replica.isBusy
-                && replica.runningImportCount == 0
+                && replica.imports.isEmpty()
                 && sealer.adoptPeerSeal(replica.discardBound)
                 && replica.links.stream()
                         .anyMatch(link -> SourceFlags.has(link.reportedFlags, SourceFlags.WHOLE)
@@ -114,8 +114,10 @@ final class Discarder {
     private void discardObsoleteRanges(KeyspaceReplicas keyspace) {
         nextCleanupNanos = context.getNowNanos()
                 + CLEANUP_INTERVAL_TICKS * context.settings().getTickNanos();
-        keyspace.discardingRanges.or(keyspace.obsoleteRanges);
-        runDiscard(keyspace, keyspace.obsoleteRanges, Long.MAX_VALUE, isDiscarded -> {
+        keyspace.obsoleteRanges.stream()
+                .filter(range -> keyspace.getImports(range).isEmpty())
+                .forEach(keyspace.discardingRanges::set);
+        runDiscard(keyspace, keyspace.discardingRanges, Long.MAX_VALUE, isDiscarded -> {
             if (isDiscarded) {
                 keyspace.obsoleteRanges.andNot(keyspace.discardingRanges);
             }

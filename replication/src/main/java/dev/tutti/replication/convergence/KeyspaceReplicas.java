@@ -2,7 +2,9 @@ package dev.tutti.replication.convergence;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The ranges of one keyspace that a shard replicates. Confined to the shard's event loop. */
@@ -17,6 +19,7 @@ final class KeyspaceReplicas {
 
     private final int shardCount;
     private final @Nullable RangeReplica[] replicasByRange;
+    private final Map<Integer, RunningImports> importsByRange = new HashMap<>();
     private List<RangeReplica> replicas = List.of();
 
     KeyspaceReplicas(int keyspaceId, int rangeCount, int shardCount, long bucketMicros, long seal) {
@@ -34,6 +37,10 @@ final class KeyspaceReplicas {
     @Nullable
     RangeReplica getReplica(int range) {
         return range >= 0 && range < replicasByRange.length ? replicasByRange[range] : null;
+    }
+
+    RunningImports getImports(int range) {
+        return importsByRange.computeIfAbsent(range, _ -> new RunningImports());
     }
 
     /** Returns the replicas in ascending order. The list is never modified. */

@@ -126,7 +126,7 @@ final class Pull {
                 .flatMap(link -> link.replica.links.stream().filter(other -> !other.equals(link)))
                 .toList();
         thirdPartyLinks.forEach(link -> link.runningThirdPartyImportCount++);
-        links.forEach(link -> link.replica.runningImportCount++);
+        links.forEach(link -> link.replica.imports.recordStart());
     }
 
     private void release(long[] pins) {
@@ -138,8 +138,7 @@ final class Pull {
             Link link = links.get(index);
             link.replica.pinnedWatermarks.removeLong(pins[index]);
             if (isImporting) {
-                link.replica.runningImportCount--;
-                link.replica.staleImportCount -= link.isCurrent() ? 0 : 1;
+                link.replica.imports.recordEnd(!link.isCurrent());
             }
         }
     }

@@ -74,9 +74,7 @@ final class RangeReplica {
     /** Whether a pull or a discard is running. */
     boolean isBusy;
 
-    int runningImportCount;
-    /** How many of the running imports began before the links were replaced. */
-    int staleImportCount;
+    final RunningImports imports;
 
     /** The watermark at the start of each running transfer into this copy, oldest first. */
     final LongArrayList pinnedWatermarks = new LongArrayList(2, LongArrayList.DEFAULT_NULL_VALUE);
@@ -86,6 +84,7 @@ final class RangeReplica {
         this.range = range;
         this.replicaSet = replicaSet;
         this.admissionEpoch = admissionEpoch;
+        imports = keyspace.getImports(range);
     }
 
     /** Returns the key by which peers name the range, which ascends with keyspace and range. */
@@ -102,8 +101,17 @@ final class RangeReplica {
         links = new ArrayList<>(peers.size());
         peers.forEach(peer -> links.add(new Link(this, peer, random.nextLong())));
 
-        staleImportCount = runningImportCount;
+        imports.markAllStale();
         totalSalt = random.nextLong();
+    }
+
+    /**
+     * Lets rounds advance a copy that has never held data without a first pull. Its totals then equal a peer's only if
+     * that one has also counted every write since the keyspace was created.
+     */
+    void markEmptySinceCreation() {
+        totalSalt = 0;
+        links.forEach(link -> link.hasTotalOffset = true);
     }
 
     /** Makes every peer scan this copy again, from its own completeStamp. */
@@ -142,7 +150,7 @@ final class RangeReplica {
     }
 
     int getSourceFlags() {
-        if (step == Step.DISCARD || staleImportCount > 0) {
+        if (step == Step.DISCARD || imports.hasStale()) {
             return 0;
         }
         int flags = SourceFlags.PULLABLE;

@@ -115,6 +115,9 @@ final class ReplicaTable {
             hasChanged |= updateKeyspace(keyspace, definition);
             if (isNew) {
                 restorer.accept(keyspace);
+                keyspace.getReplicas().stream()
+                        .filter(RangeReplica::isSettled)
+                        .forEach(RangeReplica::markEmptySinceCreation);
             }
             updatedKeyspaces.add(keyspace);
         }

@@ -1,0 +1,33 @@
+package dev.tutti.replication.convergence;
+
+/**
+ * Counts the transfers whose rows may still become visible in one range. It outlives the range's replica, since rows
+ * already handed to storage cannot be recalled when the range moves. Confined to the shard's event loop.
+ */
+final class RunningImports {
+    private int count;
+    private int staleCount;
+
+    void recordStart() {
+        count++;
+    }
+
+    /** @param isStale whether {@link #markAllStale} was called since the import started */
+    void recordEnd(boolean isStale) {
+        count--;
+        staleCount -= isStale ? 1 : 0;
+    }
+
+    /** Records that the links over which the running imports began have been replaced. */
+    void markAllStale() {
+        staleCount = count;
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    boolean hasStale() {
+        return staleCount > 0;
+    }
+}
