@@ -105,8 +105,11 @@ class SchemaTest {
 
     @Test
     void announcesANewNodeAndMakesControlConnectionsReadAllTokensAgain() {
-        client.run("DROP KEYSPACE ks", "USE system");
+        client.run("CREATE TABLE t (k int PRIMARY KEY)", "INSERT INTO t (k) VALUES (1)", "DROP KEYSPACE ks");
         client.call(new Register(List.of("TOPOLOGY_CHANGE")));
+        TestClient control = node.open();
+        control.call(new Startup());
+        control.call(new Register(List.of("TOPOLOGY_CHANGE")));
 
         node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0.2", "rack2", 1, 2)));
 
@@ -115,7 +118,9 @@ class SchemaTest {
                 .isInstanceOfSatisfying(
                         TopologyChangeEvent.class,
                         event -> assertThat(event.changeType + event.address).isEqualTo("NEW_NODE/10.0.0.2:9042"));
-        assertThat(client.isClosed()).isTrue();
+        assertThat(client.isClosed()).isFalse();
+        assertThat(control.receiveAll()).isEmpty();
+        assertThat(control.isClosed()).isTrue();
         TestClient reconnected = node.open();
         reconnected.call(new Startup());
         assertThat(reconnected.select(

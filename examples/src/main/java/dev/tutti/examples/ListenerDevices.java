@@ -4,8 +4,10 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import java.math.BigDecimal;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
@@ -56,7 +58,7 @@ public final class ListenerDevices {
     }
 
     public static State runDevices(CqlSession session) {
-        SCHEMA.forEach(session::execute);
+        SCHEMA.forEach(definition -> session.execute(SimpleStatement.newInstance(definition).setTimeout(Duration.ofSeconds(30))));
         return new ListenerDevices(session).editConcurrently();
     }
 

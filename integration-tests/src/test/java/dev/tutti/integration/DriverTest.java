@@ -9,6 +9,7 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
 import dev.tutti.examples.ListenerDevices;
@@ -17,6 +18,7 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,9 +58,10 @@ class DriverTest {
         var log = new ByteArrayOutputStream();
         System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
         try (CqlSession session = cluster.connectWithDefaults()) {
-            session.execute(
+            changeSchema(
+                    session,
                     "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
-            session.execute("CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+            changeSchema(session, "CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
             DriverPlacement.assertMatchesPlacement(cluster, session, "routing");
             PreparedStatement select = session.prepare("SELECT value FROM routing.pairs WHERE key = ?");
             for (int index = 0; index < ROW_COUNT; index++) {
@@ -82,8 +85,10 @@ class DriverTest {
             assertThat(session.getMetadata().getNodes().values())
                     .extracting(Node::getRack)
                     .containsExactlyInAnyOrder("rack1", "rack2", "rack3");
-            session.execute("CREATE KEYSPACE java WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
-            session.execute(
+            changeSchema(
+                    session, "CREATE KEYSPACE java WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            changeSchema(
+                    session,
                     "CREATE TABLE java.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))");
             PreparedStatement insert =
                     session.prepare("INSERT INTO java.likes (user_id, track_id, title) VALUES (1, ?, ?)");
@@ -100,7 +105,7 @@ class DriverTest {
             cluster.killNodes(1);
             TestCluster.awaitCondition("the driver sees the node down")
                     .until(() -> contactPoint.getState() == NodeState.DOWN);
-            ResultSet alteration = session.execute("ALTER TABLE java.likes ADD album text");
+            ResultSet alteration = changeSchema(session, "ALTER TABLE java.likes ADD album text");
             assertThat(alteration.getExecutionInfo().isSchemaInAgreement()).isTrue();
 
             cluster.startNodes(1);
@@ -141,6 +146,11 @@ class DriverTest {
                     .contains("Naima", "Footprints")
                     .hasSize(4);
         }
+    }
+
+    /** The driver spends one second of its default timeout of two on delaying its own schema refresh. */
+    private static ResultSet changeSchema(CqlSession session, String statement) {
+        return session.execute(SimpleStatement.newInstance(statement).setTimeout(Duration.ofMinutes(1)));
     }
 
     private static void assertPagedTitles(ResultSet rows) {

@@ -64,7 +64,8 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         responses = new ResponseWriter(channel);
         decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
         session = new Session(shard, responses);
-        subscriber = new EventBroadcaster.Subscriber(shard.getLoop(), responses, this::closeIfIdle);
+        subscriber = new EventBroadcaster.Subscriber(
+                shard.getLoop(), responses, () -> !session.hasAccessedData(), this::closeIfIdle);
     }
 
     @Override

@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; changes arrive on the control loop.
  */
 final class EventBroadcaster {
-    /** A connection's output, and the action that closes it; both may be used only on loop. */
-    record Subscriber(EventLoop loop, ResponseWriter responses, Runnable closeIfIdle) {}
+    /** A connection, to be used only on loop. It is control-only until it carries a read or write. */
+    record Subscriber(EventLoop loop, ResponseWriter responses, BooleanSupplier isControlOnly, Runnable closeIfIdle) {}
 
     private enum EventType {
         TOPOLOGY_CHANGE,
@@ -42,13 +44,13 @@ final class EventBroadcaster {
     private final Map<Subscriber, Set<EventType>> typesBySubscriber = new ConcurrentHashMap<>();
     private ClusterMetadata metadata;
 
-    /** The tokens when no range last moved. */
-    private Map<Integer, List<Long>> settledTokens;
+    /** The last epoch in which no range moved. */
+    private ClusterMetadata settledMetadata;
 
     EventBroadcaster(ClusterMetadata metadata, int clientPort) {
         this.metadata = metadata;
         this.clientPort = clientPort;
-        settledTokens = metadata.computeAdvertisedTokens();
+        settledMetadata = metadata;
     }
 
     void subscribe(Subscriber subscriber, List<String> typeNames) {
@@ -85,43 +87,43 @@ final class EventBroadcaster {
     void handleMetadataChange(ClusterMetadata next) {
         ClusterMetadata previous = metadata;
         metadata = next;
-        broadcastAddedNodes(next, previous, "REMOVED_NODE");
-        broadcastAddedNodes(previous, next, "NEW_NODE");
         if (Catalog.getSchemaEpoch(previous) != Catalog.getSchemaEpoch(next)) {
             broadcastSchemaChanges(listSchemaObjects(previous), listSchemaObjects(next));
         }
         if (next.countRanges(ReplicaSet::isMoving) == 0) {
-            handleSettledRing(next.computeAdvertisedTokens());
+            handleSettledRing(next);
         }
     }
 
     /**
      * A join or departure changes the tokens of other nodes too, and no event makes all drivers read those again. They
-     * do so after reconnecting their control connection, which is the one that has registered.
+     * do so after reconnecting their control connection, which is the one that has registered. The Java driver then
+     * rebuilds its ring only if it also finds a node added or removed, so no event may tell it of that node first.
      */
-    private void handleSettledRing(Map<Integer, List<Long>> tokens) {
-        if (tokens.equals(settledTokens)) {
-            return;
-        }
-        settledTokens = tokens;
-        typesBySubscriber.forEach((subscriber, types) -> {
-            if (types.contains(EventType.TOPOLOGY_CHANGE)) {
-                subscriber.loop().execute(subscriber.closeIfIdle());
+    private void handleSettledRing(ClusterMetadata next) {
+        List<Consumer<ByteWriter>> events = Stream.concat(
+                        listAddedNodes(next, settledMetadata).map(node -> describeNodeEvent("REMOVED_NODE", node)),
+                        listAddedNodes(settledMetadata, next).map(node -> describeNodeEvent("NEW_NODE", node)))
+                .toList();
+        boolean tokensChanged = !next.computeAdvertisedTokens().equals(settledMetadata.computeAdvertisedTokens());
+        settledMetadata = next;
+        forEachSubscriber(EventType.TOPOLOGY_CHANGE, subscriber -> {
+            if (tokensChanged && subscriber.isControlOnly().getAsBoolean()) {
+                subscriber.closeIfIdle().run();
+            } else {
+                events.forEach(event -> sendEvent(subscriber, EventType.TOPOLOGY_CHANGE, event));
             }
         });
     }
 
-    /** Announces the nodes that are advertised in second, but not or under another address in first. */
-    private void broadcastAddedNodes(ClusterMetadata first, ClusterMetadata second, String change) {
-        for (NodeInfo node : second.getNodes()) {
+    /** Returns the nodes that are advertised in second, but not or under another address in first. */
+    private static Stream<NodeInfo> listAddedNodes(ClusterMetadata first, ClusterMetadata second) {
+        return second.getNodes().stream().filter(NodeRows::isAdvertised).filter(node -> {
             NodeInfo other = first.getNode(node.id());
-            boolean isInFirst = other != null
-                    && NodeRows.isAdvertised(other)
-                    && other.address().equals(node.address());
-            if (NodeRows.isAdvertised(node) && !isInFirst) {
-                broadcastNodeEvent(EventType.TOPOLOGY_CHANGE, change, node);
-            }
-        }
+            return other == null
+                    || !NodeRows.isAdvertised(other)
+                    || !other.address().equals(node.address());
+        });
     }
 
     private record SchemaObject(
@@ -159,22 +161,33 @@ final class EventBroadcaster {
     }
 
     private void broadcastNodeEvent(EventType type, String change, NodeInfo node) {
-        broadcast(type, output -> {
+        broadcast(type, describeNodeEvent(change, node));
+    }
+
+    private Consumer<ByteWriter> describeNodeEvent(String change, NodeInfo node) {
+        return output -> {
             Wire.writeString(output, change);
             Wire.writeInet(output, NodeRows.getAddress(node), clientPort);
-        });
+        };
     }
 
     private void broadcast(EventType type, Consumer<ByteWriter> detailsWriter) {
+        forEachSubscriber(type, subscriber -> sendEvent(subscriber, type, detailsWriter));
+    }
+
+    /** Runs action on the loop of each subscriber of type. */
+    private void forEachSubscriber(EventType type, Consumer<Subscriber> action) {
         typesBySubscriber.forEach((subscriber, types) -> {
             if (types.contains(type)) {
-                subscriber
-                        .loop()
-                        .execute(() -> subscriber.responses().writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
-                            Wire.writeString(output, type.name());
-                            detailsWriter.accept(output);
-                        }));
+                subscriber.loop().execute(() -> action.accept(subscriber));
             }
+        });
+    }
+
+    private static void sendEvent(Subscriber subscriber, EventType type, Consumer<ByteWriter> detailsWriter) {
+        subscriber.responses().writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
+            Wire.writeString(output, type.name());
+            detailsWriter.accept(output);
         });
     }
 }
