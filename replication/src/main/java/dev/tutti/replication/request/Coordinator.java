@@ -93,9 +93,9 @@ public final class Coordinator {
     }
 
     /** Returns whether the route's replica set is still the one in force. */
-    boolean isCurrent(Route route) {
+    boolean isCurrent(Route route, int range) {
         KeyspaceMetadata keyspace = shard.metadata().refresh().getKeyspace(route.keyspaceId);
-        return keyspace != null && keyspace.replicaSets().get(route.range).version() == route.fence.version();
+        return keyspace != null && keyspace.replicaSets().get(range).version() == route.fence.version();
     }
 
     public RequestStatistics getStatistics() {

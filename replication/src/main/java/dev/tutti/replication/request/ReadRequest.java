@@ -28,7 +28,7 @@ final class ReadRequest extends Request<ReadResult> {
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still filling may not have.
-        long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : route.watermark;
+        long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : route.watermarks[range];
         ReadCommand visible = command.withVisibility(table.droppedColumnIds(), repairedStamp);
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;

@@ -72,7 +72,7 @@ final class RepairAttempt extends ReadAttempt {
         }
         awaitedMask &= ~(1 << slot);
         // After a change of replicas, a fill may have read the target before the pull reached it.
-        if (isRepaired && coordinator.isCurrent(route)) {
+        if (isRepaired && coordinator.isCurrent(route, read.range)) {
             recordSuccess(slot);
         } else {
             handleRefusal(slot, ReplicaStatus.NOT_READY);

@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ abstract class Request<T> {
 
     final Coordinator coordinator;
     final ConsistencyLevel consistency;
+    final int range;
 
     private final PartitionKey key;
     private final RequestCallback<T> callback;
@@ -28,6 +30,7 @@ abstract class Request<T> {
         this.key = key;
         this.consistency = consistency;
         this.callback = callback;
+        range = Tokens.getRange(key.token(), coordinator.shard.metadata().get().getRangeCount());
         startNanos = coordinator.shard.getMonotonicNanos();
     }
 
@@ -62,7 +65,7 @@ abstract class Request<T> {
         if (table == null) {
             return new RequestFailure.Invalid("the table was dropped or truncated during the request");
         }
-        Route route = coordinator.routes.getRoute(table, key.token());
+        Route route = coordinator.routes.getRoute(table.keyspaceId(), range);
         int aliveMask = getAliveMask(route);
         if (!route.isSatisfied(consistency, aliveMask)) {
             int requiredCount = route.getRequiredCount(consistency);

@@ -2,18 +2,16 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.replica.Fence;
 
 /**
- * The replicas of one range at one epoch, and the rule for when enough of them have answered. A replica is named by
+ * The replicas that some ranges share at one epoch, and the rule for when enough of them have answered. A replica is named by
  * its slot, an index into peers; a set of replicas is a bit mask of slots.
  */
 final class Route {
     static final int NO_SLOT = -1;
 
     final int keyspaceId;
-    final int range;
     final Fence fence;
     final Peer[] peers;
     final boolean isMoving;
@@ -21,18 +19,23 @@ final class Route {
     /** The slot of the coordinator's own shard, or {@link #NO_SLOT}. */
     final int localSlot;
 
-    /** The highest range watermark that a replica has reported under this route. */
-    long watermark = Convergence.NO_WATERMARK;
+    /** Per range of the keyspace, the highest watermark that a replica has reported in this epoch. */
+    final long[] watermarks;
 
     private final int currentMask;
     private final int targetMask;
     private final int currentFactor;
     private final int targetFactor;
 
-    Route(long epoch, KeyspaceMetadata keyspace, int range, Peer[] peers, int localNodeId) {
-        ReplicaSet replicas = keyspace.replicaSets().get(range);
+    Route(
+            long epoch,
+            KeyspaceMetadata keyspace,
+            ReplicaSet replicas,
+            Peer[] peers,
+            int localNodeId,
+            long[] watermarks) {
         this.keyspaceId = keyspace.id();
-        this.range = range;
+        this.watermarks = watermarks;
         this.peers = peers;
         fence = new Fence(epoch, replicas.version());
         isMoving = replicas.isMoving();

@@ -2,12 +2,13 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
-import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.core.data.Tokens;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.convergence.Convergence;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -15,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Caches the routes and peers of the current epoch. Confined to the shard's event loop. */
 final class RouteTable {
+    private record RouteKey(ReplicaSet replicas, List<Endpoint> endpoints) {}
+
     private final ShardContext shard;
-    private final Int2ObjectHashMap<@Nullable Route[]> routesByKeyspaceId = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<KeyspaceRoutes> routesByKeyspaceId = new Int2ObjectHashMap<>();
     private final Map<Endpoint, Peer> peers = new HashMap<>();
 
     RouteTable(ShardContext shard) {
@@ -27,21 +30,15 @@ final class RouteTable {
         });
     }
 
-    /** Returns the route of a token in a table of the current epoch. */
-    Route getRoute(TableMetadata table, long token) {
-        ClusterMetadata metadata = shard.metadata().get();
-        @Nullable Route[] routes = routesByKeyspaceId.get(table.keyspaceId());
+    /** Returns the route of a range in a keyspace of the current epoch. */
+    Route getRoute(int keyspaceId, int range) {
+        KeyspaceRoutes routes = routesByKeyspaceId.get(keyspaceId);
         if (routes == null) {
-            routes = new Route[metadata.getRangeCount()];
-            routesByKeyspaceId.put(table.keyspaceId(), routes);
+            routes = new KeyspaceRoutes(shard.metadata().get(), keyspaceId);
+            routesByKeyspaceId.put(keyspaceId, routes);
         }
-        int range = Tokens.getRange(token, routes.length);
-        Route route = routes[range];
-        if (route == null) {
-            route = createRoute(metadata, Objects.requireNonNull(metadata.getKeyspace(table.keyspaceId())), range);
-            routes[range] = route;
-        }
-        return route;
+        Route route = routes.routesByRange[range];
+        return route != null ? route : routes.createRoute(range);
     }
 
     @Nullable
@@ -49,13 +46,42 @@ final class RouteTable {
         return peers.get(endpoint);
     }
 
-    private Route createRoute(ClusterMetadata metadata, KeyspaceMetadata keyspace, int range) {
-        int localNodeId = shard.cluster().getLocalNodeId();
-        Peer[] members = Arrays.stream(keyspace.replicaSets().get(range).members())
-                .mapToObj(nodeId -> peers.computeIfAbsent(
-                        metadata.getEndpoint(nodeId, range),
-                        endpoint -> new Peer(nodeId, endpoint, localNodeId, shard.getMonotonicNanos())))
-                .toArray(Peer[]::new);
-        return new Route(metadata.getEpoch(), keyspace, range, members, localNodeId);
+    /** Ranges with equal replicas share one route, which therefore stays in the processor's cache. */
+    private final class KeyspaceRoutes {
+        private final ClusterMetadata metadata;
+        private final KeyspaceMetadata keyspace;
+        private final @Nullable Route[] routesByRange;
+        private final long[] watermarks;
+        private final Map<RouteKey, Route> distinctRoutes = new HashMap<>();
+
+        KeyspaceRoutes(ClusterMetadata metadata, int keyspaceId) {
+            this.metadata = metadata;
+            keyspace = Objects.requireNonNull(metadata.getKeyspace(keyspaceId));
+            routesByRange = new Route[metadata.getRangeCount()];
+            watermarks = new long[metadata.getRangeCount()];
+            Arrays.fill(watermarks, Convergence.NO_WATERMARK);
+        }
+
+        Route createRoute(int range) {
+            ReplicaSet replicas = keyspace.replicaSets().get(range);
+            List<Endpoint> endpoints = Arrays.stream(replicas.members())
+                    .mapToObj(nodeId -> metadata.getEndpoint(nodeId, range))
+                    .toList();
+            Route route = distinctRoutes.computeIfAbsent(new RouteKey(replicas, endpoints), this::createRoute);
+            routesByRange[range] = route;
+            return route;
+        }
+
+        private Route createRoute(RouteKey key) {
+            int localNodeId = shard.cluster().getLocalNodeId();
+            var members = new Peer[key.endpoints().size()];
+            Arrays.setAll(
+                    members,
+                    slot -> peers.computeIfAbsent(
+                            key.endpoints().get(slot),
+                            endpoint -> new Peer(
+                                    key.replicas().members()[slot], endpoint, localNodeId, shard.getMonotonicNanos())));
+            return new Route(metadata.getEpoch(), keyspace, key.replicas(), members, localNodeId, watermarks);
+        }
     }
 }
