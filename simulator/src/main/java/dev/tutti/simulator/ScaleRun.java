@@ -131,15 +131,17 @@ public final class ScaleRun implements Runnable {
         long startNanos = simulation.getNowNanos();
         long startMessageCount = network.getSentMessageCount();
         long startByteCount = network.getSentByteCount();
+        long startErrorCount = cluster.getHistory().getQuorumErrorCount();
         phase.run();
         double seconds = (simulation.getNowNanos() - startNanos) / 1e9;
         double nodeSeconds = seconds * cluster.getNodes().size();
         System.out.printf(
-                "%-42s %6.1f s, per node %6.1f messages/s and %6.2f kB/s, epoch %d%n",
+                "%-42s %6.1f s, per node %6.1f messages/s and %6.2f kB/s, %d QUORUM errors, epoch %d%n",
                 description,
                 seconds,
                 (network.getSentMessageCount() - startMessageCount) / nodeSeconds,
                 (network.getSentByteCount() - startByteCount) / nodeSeconds / 1e3,
+                cluster.getHistory().getQuorumErrorCount() - startErrorCount,
                 cluster.getLatestMetadata().getEpoch());
     }
 }

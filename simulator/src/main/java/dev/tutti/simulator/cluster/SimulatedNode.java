@@ -1,5 +1,6 @@
 package dev.tutti.simulator.cluster;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Endpoint;
@@ -63,7 +64,7 @@ public final class SimulatedNode {
         return machine.isRunning();
     }
 
-    /** Returns whether the node has finished starting, and so would accept clients. */
+    /** Returns whether the node has finished starting, and so takes requests, even before it announces that. */
     public boolean isServing() {
         return dataNode != null;
     }
@@ -155,6 +156,11 @@ public final class SimulatedNode {
         dataNode = startedNode;
         cluster.observeMetadata(getMetadata());
         startedNode.getCluster().addMetadataListener(cluster::observeMetadata);
+        getProcess()
+                .getLoop(Endpoint.CONTROL_SHARD)
+                .requireSuccess(startedNode
+                        .waitUntilReadable()
+                        .thenRun(() -> startedNode.getCluster().setLocalStatus(NodeStatus.SERVING)));
         return startedNode.getCluster().getTermination();
     }
 

@@ -41,6 +41,7 @@ public final class History {
     private final NavigableMap<Long, Long> copyLossPeriods = new TreeMap<>();
 
     private long nextIndex;
+    private long quorumErrorCount;
 
     public History(Simulation simulation) {
         this.simulation = simulation;
@@ -81,6 +82,15 @@ public final class History {
 
     public void recordCopyRecovery() {
         copyLossPeriods.replaceAll((_, endIndex) -> Math.min(endIndex, nextIndex));
+    }
+
+    /** Records that a running coordinator could not complete a valid request at QUORUM. */
+    public void recordQuorumError() {
+        quorumErrorCount++;
+    }
+
+    public long getQuorumErrorCount() {
+        return quorumErrorCount;
     }
 
     public Counts countOperations() {

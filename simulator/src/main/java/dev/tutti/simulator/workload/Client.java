@@ -80,7 +80,7 @@ public final class Client {
         Supplier<Span> span = history.beginSpan(address, consistency);
         var atoms = new ArrayList<Atom>();
         var clockErrorMicros = new long[1];
-        return this.<WriteAcknowledgement>send(callback -> {
+        return this.<WriteAcknowledgement>send(consistency, callback -> {
                     long timestamp = service.generateTimestamp();
                     clockErrorMicros[0] = timestamp - cluster.getTrueWallMicros();
                     atoms.addAll(createAtoms.apply(timestamp));
@@ -121,7 +121,7 @@ public final class Client {
             Supplier<ReadCommand> createCommand, ConsistencyLevel consistency, List<Atom> liveAtoms) {
         Supplier<Span> span = history.beginSpan(address, consistency);
         var sentCommand = new CompletableFuture<ReadCommand>();
-        return this.<ReadResult>send(callback -> {
+        return this.<ReadResult>send(consistency, callback -> {
                     sentCommand.complete(createCommand.get());
                     service.read(sentCommand.resultNow(), consistency, callback);
                 })
@@ -197,7 +197,7 @@ public final class Client {
 
     private CompletableFuture<@Nullable List<PartitionKey>> listPages(
             ListCommand command, ConsistencyLevel consistency, List<PartitionKey> keys) {
-        return this.<PartitionPage>send(callback -> service.listPartitions(command, consistency, callback))
+        return this.<PartitionPage>send(consistency, callback -> service.listPartitions(command, consistency, callback))
                 .thenCompose(response -> {
                     PartitionPage page = response.result();
                     if (page == null) {
@@ -223,7 +223,8 @@ public final class Client {
         history.add(operation);
     }
 
-    private <T> CompletableFuture<Response<T>> send(Consumer<RequestCallback<T>> request) {
+    private <T> CompletableFuture<Response<T>> send(
+            ConsistencyLevel consistency, Consumer<RequestCallback<T>> request) {
         var response = new CompletableFuture<Response<T>>();
         var callback = new RequestCallback<T>() {
             @Override
@@ -234,6 +235,11 @@ public final class Client {
             @Override
             public void onFailure(RequestFailure failure) {
                 LOGGER.debug("request at {} failed: {}", address, failure);
+                if (isConnected
+                        && consistency == ConsistencyLevel.QUORUM
+                        && !(failure instanceof RequestFailure.Invalid)) {
+                    history.recordQuorumError();
+                }
                 complete(new Response<>(null, failure));
             }
 
