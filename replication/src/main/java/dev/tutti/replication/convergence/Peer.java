@@ -60,6 +60,15 @@ final class Peer {
         nextPullNanos = nowNanos;
     }
 
+    /** Raises the witness if position belongs to the same start of the peer, and returns whether it does. */
+    boolean advanceWitness(Witness position) {
+        if (witness == null || witness.bootId() != position.bootId()) {
+            return false;
+        }
+        witness = position.position() > witness.position() ? position : witness;
+        return true;
+    }
+
     void setReachable(boolean newIsReachable, long nowNanos) {
         if (isReachable != newIsReachable) {
             isReachable = newIsReachable;

@@ -7,8 +7,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. */
 final class RoundProtocol {
-    /** @param asksForRound whether the peer should start a round in return, having missed a start or an outage */
-    record RoundRequest(long seal, boolean asksForRound) {}
+    /**
+     * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
+     * @param asksForRound whether the peer should start a round in return, to witness a new start of the sender
+     */
+    record RoundRequest(long seal, Witness position, boolean asksForRound) {}
 
     /**
      * What two shards know of each other's disks.

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Answers peers' rounds from memory, without changing any state. Confined to the shard's event loop. */
+/** Answers peers' rounds from memory. Confined to the shard's event loop. */
 final class RoundResponder {
     private final ConvergenceContext context;
     private final ReplicaTable table;
@@ -37,7 +37,8 @@ final class RoundResponder {
     void start(Consumer<Peer> roundStarter) {
         context.rpc().register(RoundProtocol.ROUND, (sender, request) -> {
             Peer peer = table.getPeer(sender);
-            if (peer != null && (request.asksForRound() || !peer.isReachable)) {
+            if (peer != null
+                    && (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable)) {
                 roundStarter.accept(peer);
             }
             return CompletableFuture.completedFuture(createResponse(sender, request));

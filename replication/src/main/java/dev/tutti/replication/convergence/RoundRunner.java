@@ -107,7 +107,10 @@ final class RoundRunner {
         peer.isRoundRunning = true;
         peer.isRoundRequested = false;
         peer.idleTickCount = 0;
-        var request = new RoundRequest(sealer.getDurableSeal(), peer.needsReturnRound);
+        var request = new RoundRequest(
+                sealer.getDurableSeal(),
+                bootHistory.createWitness(context.storage().getDurablePosition()),
+                peer.needsReturnRound);
         return context.rpc()
                 .call(
                         peer.endpoint,
@@ -160,7 +163,7 @@ final class RoundRunner {
 
     private static void recordWitness(Peer peer, DiskEvidence disk) {
         Witness position = disk.position();
-        if (peer.witness == null || peer.witness.bootId() == position.bootId() || disk.hasCheckedDisk()) {
+        if (!peer.advanceWitness(position) && (peer.witness == null || disk.hasCheckedDisk())) {
             peer.witness = position;
         }
         if (peer.firstSeenBootId == null) {

@@ -1,0 +1,138 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.ConvergenceStatus.LaggingPeer;
+import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** When a replica may answer and vote again, and what operators can see and do until then. */
+class ReadinessTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
+    private static final long YEAR_MICROS = Duration.ofDays(365).toNanos() / 1_000;
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode first = scenario.getNode(0);
+    private final SimulatedNode second = scenario.getNode(1);
+    private final SimulatedNode third = scenario.getNode(2);
+    private final PartitionKey key = scenario.createKey(0);
+    private final int keyspaceId =
+            scenario.cluster.getTable(SimulatedCluster.TABLES.getFirst()).keyspaceId();
+    private final int range = Tokens.getRange(key.token(), first.getMetadata().getRangeCount());
+
+    @Test
+    void acknowledgesAtOnceButAnswersOnlyAfterRoundsWithAllPeers() {
+        scenario.restart(first);
+
+        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+                .isTrue();
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
+        scenario.simulation.await(first.call(DataNode::waitUntilReadable));
+        scenario.converge();
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.READY);
+    }
+
+    @Test
+    void isVouchedForByPeerThatOutlastedRestart() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        third.getMachine().losePower();
+        scenario.restart(first);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(scenario.readFrom(List.of(first, second), key)).containsExactly(1);
+    }
+
+    @Test
+    void needsOverrideWhenNoReachablePeerOutlastedRestart() {
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        first.start();
+        second.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
+        assertThat(getConvergence(first).getStatus().unreadyRanges().getFirst().reason())
+                .contains("waiting for " + third.getAddress());
+        scenario.simulation.await(first.call(DataNode::overrideReadReadiness));
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.READY);
+    }
+
+    @Test
+    void neitherVotesNorAnswersAfterWitnessedRollbackUntilEveryPeerIsBack() {
+        SimulatedDisk.Image image = first.getMachine().getDisk().createImage();
+        scenario.writeOnlyTo(List.of(first, third), key, scenario.createValue(0, 1));
+        scenario.simulation.runFor(Duration.ofMillis(300));
+        third.getMachine().losePower();
+        first.getMachine().losePower();
+        first.getMachine().getDisk().restore(image);
+        first.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+                .isFalse();
+        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
+        third.start();
+        scenario.converge();
+        scenario.requireAllCopies(key, 1);
+    }
+
+    @Test
+    void namesUnreachablePeerInStatusAndInFailedRepair() {
+        third.getMachine().losePower();
+        CompletableFuture<?> repair = first.call(node -> node.repair(false));
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(repair.exceptionNow()).hasMessageContaining(third.getAddress());
+        assertThat(getConvergence(first).getStatus().laggingPeers())
+                .extracting(LaggingPeer::address)
+                .containsExactly(third.getAddress());
+    }
+
+    @Test
+    void keepsSealAtTrueTimeWhenTwoOfThreeClocksJumpAhead() {
+        first.getMachine().getClock().setOffsetMicros(YEAR_MICROS);
+        second.getMachine().getClock().setOffsetMicros(YEAR_MICROS);
+        scenario.simulation.runFor(SETTLE_TIME);
+        scenario.restart(first);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(scenario.cluster.getNodes())
+                .allMatch(node -> getConvergence(node).getSeal() < scenario.getTimestamp());
+    }
+
+    @Test
+    void restoresSilentlyLostRowByFullRepairOnly() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.converge();
+        var ranges = new BitSet();
+        ranges.set(range);
+        scenario.simulation.await(Futures.callOn(
+                third.getProcess().getLoop(0),
+                () -> third.getDataNode().getShard(0).storage().discard(null, ranges, Long.MAX_VALUE)));
+
+        scenario.simulation.await(third.call(node -> node.repair(false)));
+        assertThat(scenario.getCopy(third, key)).isEmpty();
+        scenario.simulation.await(third.call(node -> node.repair(true)));
+        scenario.requireAllCopies(key, 1);
+    }
+
+    private ReadReadiness getReadiness(SimulatedNode node) {
+        return getConvergence(node).getReadReadiness(keyspaceId, range);
+    }
+
+    private static Convergence getConvergence(SimulatedNode node) {
+        return node.getDataNode().getShard(0).convergence();
+    }
+}
