@@ -83,6 +83,7 @@ final class Recovery {
             manifestFile.write(manifest);
         }
         log.repairSegments();
+        log.rewriteLastFrame();
         deleteUnlistedFiles(manifest);
         return new Result(manifest, store, files, memtable, state, log.getResult());
     }

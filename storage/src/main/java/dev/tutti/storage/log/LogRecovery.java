@@ -22,6 +22,7 @@ public final class LogRecovery {
     private final NavigableSet<Long> truncatedSegments = new TreeSet<>();
     private final byte[] segmentContent;
     private long loadedSegment = -1;
+    private long lastFramePosition = Long.MAX_VALUE;
     private long endPosition;
     private boolean endsWithRecords;
     private @Nullable String damage;
@@ -55,6 +56,7 @@ public final class LogRecovery {
                 read(position + LogLayout.HEADER_BYTES, payloadLength, payload);
                 if (LogLayout.isValidPayload(header.array(), payload)) {
                     replayPayload(payload, consumer);
+                    lastFramePosition = position;
                     endPosition += LogLayout.getFrameLength(payloadLength);
                     position = endPosition - LogLayout.ALIGNMENT;
                 }
@@ -115,6 +117,24 @@ public final class LogRecovery {
                 handle.write(size, segmentContent, size, segmentContent.length - size);
                 handle.sync();
             }
+        }
+    }
+
+    /**
+     * Makes the last frame durable. If its sync failed, the page cache may hold it marked clean, so that only writing it
+     * again brings it to the medium. Otherwise a later power loss would leave a hole before acknowledged frames.
+     */
+    public void rewriteLastFrame() throws IOException {
+        for (long position = lastFramePosition; position < endPosition; ) {
+            long segment = layout.getSegment(position);
+            int offset = layout.getOffset(position);
+            int length = (int) Math.min(endPosition - position, segmentContent.length - offset);
+            loadSegment(segment);
+            try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {
+                handle.write(offset, segmentContent, offset, length);
+                handle.sync();
+            }
+            position += length;
         }
     }
 
