@@ -1,5 +1,6 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
 import dev.tutti.cluster.change.MetadataChange;
@@ -90,6 +91,7 @@ public final class ClusterMember implements ClusterService {
 
     private CompletableFuture<ClusterService> startProtocols() {
         AdmissionService.register(context, proposer);
+        Activator.start(context, proposer, board);
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);

@@ -53,7 +53,10 @@ public interface ClusterService {
         return getNodeStatus(nodeId) != NodeStatus.DOWN;
     }
 
-    /** Announces this node's status, which is STARTING at first. Announce DOWN just before a planned stop. */
+    /**
+     * Announces this node's status, which is STARTING at first. A new node gets ranges only after it has announced
+     * SERVING. Announce DOWN just before a planned stop.
+     */
     void setLocalStatus(NodeStatus status);
 
     /**

@@ -2,6 +2,7 @@ package dev.tutti.cluster;
 
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createTable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestCluster.Node;
@@ -9,8 +10,11 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.core.simulation.SimulatedNetwork;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -136,6 +140,35 @@ class ConsensusTest {
         cluster.simulation.getNetwork().heal();
         assertThat(uninformed.propose(createKeyspace("second", 3)).getKeyspaces())
                 .hasSize(2);
+    }
+
+    @Test
+    void fencesAcceptorWhileProposerMayStillCountItsForgottenVote() {
+        TestCluster cluster = TestCluster.start(3);
+        SimulatedNetwork network = cluster.simulation.getNetwork();
+        Node rolledBack = cluster.get(0);
+        Node proposer = cluster.get(1);
+        SimulatedDisk.Image image = rolledBack.machine.getDisk().createImage();
+        var heldAccepts = new ArrayList<SimulatedNetwork.Message>();
+        network.setDropFilter(message -> message.type() == MessageType.RPC_REQUEST
+                && new String(message.payload(), ISO_8859_1).contains("CreateKeyspace")
+                && !message.target().address().equals(rolledBack.getAddress())
+                && heldAccepts.add(message));
+        CompletableFuture<?> first = proposer.getService().propose(createKeyspace("first", 3));
+        cluster.simulation.runFor(Duration.ofMillis(100));
+        network.setDropFilter(_ -> false);
+        rolledBack.machine.losePower();
+        rolledBack.machine.getDisk().restore(image);
+        rolledBack.start();
+        cluster.runForSeconds(1);
+
+        cluster.isolate(List.of(proposer));
+        heldAccepts.stream()
+                .filter(message -> message.target().address().equals(proposer.getAddress()))
+                .forEach(network::deliver);
+        assertThat(cluster.waitForFailure(first)).isNull();
+
+        assertThat(cluster.get(2).getFailureReason(createKeyspace("second", 3))).isEqualTo(Reason.UNAVAILABLE);
     }
 
     @Test

@@ -49,6 +49,29 @@ class MembershipTest {
     }
 
     @Test
+    void givesRangesToJoinersTogetherAndOnlyOnceTheyServe() {
+        TestCluster cluster = TestCluster.start(3);
+        Node observer = cluster.get(0);
+        observer.propose(createKeyspace("music", 3));
+        Node early = cluster.addNode("rack0").start();
+        Node late = cluster.addNode("rack1").start();
+        late.getService().setLocalStatus(NodeStatus.STARTING);
+        cluster.runForSeconds(5);
+        assertThat(observer.getMetadata().requireNode(early.getId()).state()).isEqualTo(NodeState.ADMITTED);
+        assertThat(observer.getMetadata().countRanges(ReplicaSet::isMoving)).isZero();
+
+        cluster.waitUntil(
+                TIMEOUT,
+                () -> !observer.getMetadata().getFillTasks(early.getId()).isEmpty());
+        assertThat(observer.getMetadata().getFillTasks(late.getId())).isEmpty();
+
+        late.getService().setLocalStatus(NodeStatus.SERVING);
+        cluster.waitUntil(
+                Duration.ofSeconds(3),
+                () -> !observer.getMetadata().getFillTasks(late.getId()).isEmpty());
+    }
+
+    @Test
     void keepsIdentityWhenPowerFailsWhileJoining() {
         for (int operationCount = 0; operationCount < 15; operationCount++) {
             TestCluster cluster = TestCluster.start(3);

@@ -49,7 +49,15 @@ class ScaleTest {
 
         IntStream.range(0, NODE_COUNT / 10)
                 .forEach(index -> cluster.addNode("rack" + index % 3).start());
-        measure("10% admitted", Duration.ofMinutes(1), () -> cluster.waitUntilFormed(Duration.ofMinutes(1)));
+        measure(
+                "10% admitted",
+                Duration.ofMinutes(1), () -> {
+                    cluster.waitUntilFormed(Duration.ofMinutes(1));
+                    cluster.waitUntil(
+                            limit,
+                            () -> cluster.get(0).getMetadata().getNodes().stream()
+                                    .allMatch(node -> node.state().isPlaceable()));
+                });
     }
 
     /** Returns the bytes sent per node. */

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Builds metadata and changes without a cluster. */
 public final class TestMetadata {
@@ -48,6 +49,16 @@ public final class TestMetadata {
     public static ClusterMetadata applyWithDownNodes(
             ClusterMetadata base, List<Integer> downNodeIds, MetadataChange... changes) {
         return MetadataEditor.apply(base, new LogEntry(0, base.getEpoch() + 1, 0, downNodeIds, List.of(changes)));
+    }
+
+    /** Admits the candidates and gives them ranges. */
+    public static ClusterMetadata join(ClusterMetadata base, RingChange.Candidate... candidates) {
+        ClusterMetadata admitted =
+                apply(base, Stream.of(candidates).map(RingChange.Join::new).toArray(MetadataChange[]::new));
+        return apply(
+                admitted,
+                new RingChange.Activate(
+                        admitted.getNodes().stream().map(NodeInfo::id).toList()));
     }
 
     public static RingChange.ReportFilled reportAllFills(ClusterMetadata metadata, int nodeId) {

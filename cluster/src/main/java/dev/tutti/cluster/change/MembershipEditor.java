@@ -33,6 +33,7 @@ final class MembershipEditor {
     void apply(RingChange change) {
         switch (change) {
             case RingChange.Join(var candidate) -> joinNode(candidate);
+            case RingChange.Activate(var nodeIds) -> nodeIds.forEach(this::activateNode);
             case RingChange.Replace(var replacedDiskId, var candidate) -> replaceNode(replacedDiskId, candidate);
             case RingChange.Decommission(var nodeId) -> decommissionNode(requireNode(nodeId));
             case RingChange.RemoveNode(var nodeId) -> removeNode(requireNode(nodeId));
@@ -47,8 +48,13 @@ final class MembershipEditor {
             requireUnusedAddress(candidate.address());
             int id = draft.nextNodeId++;
             UUID hostId = UUID.nameUUIDFromBytes((draft.identity.id() + "/node/" + id).getBytes(UTF_8));
-            admit(candidate, id, hostId, NodeState.JOINING, false);
+            admit(candidate, id, hostId, draft.keyspaces.isEmpty() ? NodeState.JOINING : NodeState.ADMITTED, false);
         }
+    }
+
+    private void activateNode(int nodeId) {
+        draft.nodes.computeIfPresent(
+                nodeId, (_, node) -> node.state() == NodeState.ADMITTED ? node.withState(NodeState.JOINING) : node);
     }
 
     private void replaceNode(long replacedDiskId, Candidate candidate) {
@@ -107,14 +113,17 @@ final class MembershipEditor {
     private void cancelMove(NodeInfo node) {
         requireNotRemoving(node);
         require(node.state() != NodeState.NORMAL, INVALID, describe(node) + " is neither joining nor leaving");
-        if (node.state() == NodeState.JOINING) {
+        boolean isLeaving = node.state() == NodeState.LEAVING;
+        if (!isLeaving) {
             requireEnoughNodesWithout(node);
         }
-        draft.nodes.put(
-                node.id(), node.withState(node.state() == NodeState.JOINING ? NodeState.LEAVING : NodeState.JOINING));
+        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING));
     }
 
     private void requireEnoughNodesWithout(NodeInfo departing) {
+        if (departing.state() == NodeState.ADMITTED) {
+            return;
+        }
         long remainingCount = draft.nodes.values().stream()
                 .filter(node -> node.id() != departing.id() && node.state().isPlaceable())
                 .count();

@@ -21,6 +21,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RoleChange.GrantRights.class),
     @JsonSubTypes.Type(RoleChange.RevokeRights.class),
     @JsonSubTypes.Type(RingChange.Join.class),
+    @JsonSubTypes.Type(RingChange.Activate.class),
     @JsonSubTypes.Type(RingChange.Replace.class),
     @JsonSubTypes.Type(RingChange.Decommission.class),
     @JsonSubTypes.Type(RingChange.RemoveNode.class),

@@ -23,8 +23,11 @@ public sealed interface RingChange extends MetadataChange {
     /** The version of a range's replica set at which a fill was done. */
     record FilledRange(int keyspaceId, int range, long version) {}
 
-    /** Admits a new node. Idempotent per diskId. */
+    /** Admits a new node, which gets ranges at once only while no keyspace exists. Idempotent per diskId. */
     record Join(Candidate candidate) implements RingChange {}
+
+    /** Gives ranges to those of the nodes that are ADMITTED. */
+    record Activate(List<Integer> nodeIds) implements RingChange {}
 
     /** Gives the identity of the member whose disk is replacedDiskId to the candidate. Idempotent per diskId. */
     record Replace(long replacedDiskId, Candidate candidate) implements RingChange {}

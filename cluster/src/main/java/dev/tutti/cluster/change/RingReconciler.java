@@ -96,7 +96,7 @@ final class RingReconciler {
                         }
                     }
                 });
-        draft.nodes.values().removeIf(node -> !node.state().isPlaceable() && !memberIds.get(node.id()));
+        draft.nodes.values().removeIf(node -> node.state().isDeparting() && !memberIds.get(node.id()));
         draft.nodes.replaceAll((nodeId, node) ->
                 node.state() == NodeState.JOINING && !pendingIds.get(nodeId) ? node.withState(NodeState.NORMAL) : node);
     }

@@ -2,6 +2,8 @@ package dev.tutti.cluster.metadata;
 
 /** A member's part in the ring. Liveness is separate and never changes it. */
 public enum NodeState {
+    /** A member without ranges, which requests therefore never wait for. Becomes JOINING once it serves. */
+    ADMITTED,
     /** Still filling some of its ranges. Becomes NORMAL by itself, or LEAVING if the join is cancelled. */
     JOINING,
     NORMAL,
@@ -9,6 +11,10 @@ public enum NodeState {
     LEAVING,
     /** Declared dead for good; the other replicas supply its ranges. Disappears like a LEAVING node. */
     REMOVING;
+
+    public boolean isDeparting() {
+        return this == LEAVING || this == REMOVING;
+    }
 
     /** Returns whether the target placement gives ranges to a node in this state. */
     public boolean isPlaceable() {

@@ -7,6 +7,7 @@ import static dev.tutti.cluster.TestMetadata.createCandidate;
 import static dev.tutti.cluster.TestMetadata.createCluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createReplication;
+import static dev.tutti.cluster.TestMetadata.join;
 import static dev.tutti.cluster.TestMetadata.reportAllFills;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,7 +24,7 @@ class RingChangeTest {
     private static final RingChange JOIN = new RingChange.Join(createCandidate(JOINER_ID, 0));
 
     private final ClusterMetadata stable = apply(createCluster(16, 2, 2, 2), createKeyspace("music", 3));
-    private final ClusterMetadata joining = apply(stable, JOIN);
+    private final ClusterMetadata joining = join(stable, createCandidate(JOINER_ID, 0));
 
     @Test
     void admitsAtOnceWhileNoKeyspaceExists() {

@@ -5,6 +5,7 @@ import static dev.tutti.cluster.TestMetadata.completeMoves;
 import static dev.tutti.cluster.TestMetadata.createCandidate;
 import static dev.tutti.cluster.TestMetadata.createCluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
+import static dev.tutti.cluster.TestMetadata.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.MetadataChange;
@@ -56,12 +57,11 @@ class PlacementTest {
         assertThat(summarizePeerCounts(initial).getMax()).isLessThanOrEqualTo(20);
         assertThat(summarizeTokenCounts(initial).getAverage()).isLessThanOrEqualTo(8);
 
-        ClusterMetadata growing = apply(
+        ClusterMetadata growing = join(
                 initial,
                 IntStream.range(0, addedCount)
-                        .mapToObj(
-                                index -> new RingChange.Join(createCandidate(nodeCount + 1 + index, index % rackCount)))
-                        .toArray(MetadataChange[]::new));
+                        .mapToObj(index -> createCandidate(nodeCount + 1 + index, index % rackCount))
+                        .toArray(RingChange.Candidate[]::new));
         ClusterMetadata grown = completeMoves(growing);
         assertBalanced("grown", grown, tolerance);
         assertThat(countMovedCopies(growing))
@@ -87,10 +87,22 @@ class PlacementTest {
     void balancesOtherFactorsWhileGrowingOneNodeAtATime(int factor) {
         ClusterMetadata metadata = apply(createCluster(RANGE_COUNT, 1), createKeyspace("music", factor));
         for (int number = 2; number <= 12; number++) {
-            metadata = completeMoves(apply(metadata, new RingChange.Join(createCandidate(number, (number - 1) % 3))));
+            metadata = completeMoves(join(metadata, createCandidate(number, (number - 1) % 3)));
         }
 
         assertBalanced("factor " + factor, metadata, 0.25);
+    }
+
+    @Test
+    void staysBalancedThroughTurnoverOfTheWholeFleet() {
+        int nodeCount = 150;
+        ClusterMetadata metadata = apply(createCluster(RANGE_COUNT, 50, 50, 50), createKeyspace("music", 3));
+        for (int nodeId = 1; nodeId <= nodeCount; nodeId++) {
+            metadata = completeMoves(join(metadata, createCandidate(nodeCount + nodeId, (nodeId - 1) % 3)));
+            metadata = completeMoves(apply(metadata, new RingChange.Decommission(nodeId)));
+        }
+
+        assertBalanced("turned over", metadata, 0.05);
     }
 
     @Test
@@ -114,10 +126,12 @@ class PlacementTest {
         assertDriverWalkMatches(metadata);
         for (int step : steps) {
             List<NodeInfo> nodes = metadata.getNodes();
-            MetadataChange change = step < 0 && nodes.size() > 7
-                    ? new RingChange.Decommission(nodes.get(-step).id())
-                    : new RingChange.Join(createCandidate(100 + (int) metadata.getEpoch(), Math.abs(step)));
-            metadata = completeMoves(apply(metadata, change));
+            metadata = completeMoves(
+                    step < 0 && nodes.size() > 7
+                            ? apply(
+                                    metadata,
+                                    new RingChange.Decommission(nodes.get(-step).id()))
+                            : join(metadata, createCandidate(100 + (int) metadata.getEpoch(), Math.abs(step))));
             assertDriverWalkMatches(metadata);
         }
     }

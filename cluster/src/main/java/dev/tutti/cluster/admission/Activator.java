@@ -1,0 +1,74 @@
+package dev.tutti.cluster.admission;
+
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.gossip.StatusBoard;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.paxos.Proposer;
+import java.util.List;
+
+/**
+ * Gives ranges to admitted nodes once they serve, because requests to a moving range wait for its new replicas. The
+ * acceptors do this, so that nodes started together get their ranges in one epoch. Confined to the control loop.
+ */
+public final class Activator {
+    private static final double CHECK_DELAY_INTERVALS = 0.5;
+    /** How many checks a serving node waits for others that are still starting; a later epoch would redo fills. */
+    private static final int MAX_DEFERRAL_COUNT = 20;
+
+    private final MemberContext context;
+    private final Proposer proposer;
+    private final StatusBoard board;
+    private boolean isChecking;
+    private int deferralCount;
+
+    private Activator(MemberContext context, Proposer proposer, StatusBoard board) {
+        this.context = context;
+        this.proposer = proposer;
+        this.board = board;
+    }
+
+    public static void start(MemberContext context, Proposer proposer, StatusBoard board) {
+        var activator = new Activator(context, proposer, board);
+        context.log().addListener(_ -> activator.maybeScheduleCheck());
+        activator.maybeScheduleCheck();
+    }
+
+    private void maybeScheduleCheck() {
+        ClusterMetadata metadata = context.getMetadata();
+        if (!isChecking
+                && metadata.getAcceptorIds().contains(context.localNodeId())
+                && metadata.getNodes().stream().anyMatch(node -> node.state() == NodeState.ADMITTED)) {
+            isChecking = true;
+            double delayIntervals =
+                    CHECK_DELAY_INTERVALS * context.loop().getRandom().nextDouble(1, 2);
+            context.loop().schedule(context.toNanos(delayIntervals), this::activateServingNodes);
+        }
+    }
+
+    private void activateServingNodes() {
+        List<Integer> servingIds = findAdmittedIds(NodeStatus.SERVING);
+        deferralCount = servingIds.isEmpty() ? 0 : deferralCount + 1;
+        boolean waitsForOthers = !findAdmittedIds(NodeStatus.STARTING).isEmpty() && deferralCount <= MAX_DEFERRAL_COUNT;
+        if (servingIds.isEmpty() || waitsForOthers) {
+            endCheck();
+        } else {
+            var _ = proposer.propose(new RingChange.Activate(servingIds)).whenComplete((_, _) -> endCheck());
+        }
+    }
+
+    private void endCheck() {
+        isChecking = false;
+        maybeScheduleCheck();
+    }
+
+    private List<Integer> findAdmittedIds(NodeStatus status) {
+        return context.getMetadata().getNodes().stream()
+                .filter(node -> node.state() == NodeState.ADMITTED && board.getStatus(node.id()) == status)
+                .map(NodeInfo::id)
+                .toList();
+    }
+}
