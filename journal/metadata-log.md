@@ -49,10 +49,21 @@ With three acceptors, one down and one restarted, a rollback cannot be told from
 would turn two routine events into an operator's job, so a running peer may vouch, but only after 60 s and only when a
 proposal is waiting. docs/cluster.md states the assumption that this leaves.
 
+## Can the tests fail?
+
+| safeguard removed | caught by |
+|---|---|
+| refusing ballots below the promise | `ConsensusFaultTest`, first seed |
+| recognizing one's own decided entry | `ConsensusFaultTest`, first seed |
+| proposing the highest accepted entry | `ConsensusFaultTest`, fifth seed |
+| merging the peers' votes after a restart | `ConsensusFaultTest`, seed 228 |
+| the fence itself; the 2.2 s delay | `ConsensusTest`'s scripted scenarios. A minute of random seeds caught neither. |
+
 ## Bugs
 
 | bug | found by | fix |
 |---|---|---|
 | After an outage of all nodes that destroyed one acceptor's disk, the others had no voucher and waited for it forever, so its replacement could not be decided | simulator, 4 of the first 150 seeds | A down acceptor named by a waiting replace or removal counts as having answered with nothing, as its empty successor would |
 | A proposer that stopped between a decision and its broadcast left the epoch unknown to everyone else until the next proposal | simulator, a node that decommissioned itself | An acceptor whose accepted entry stays undecided for 4 to 8 s proposes an empty change, which completes it |
+| A joiner got ranges in the epoch that admitted it, 1 to 4 s before its shards listened, so requests to a range with two such pending replicas failed | real processes growing from 6 to 12 under load | It is admitted without ranges; the acceptors activate joiners, in batches, once gossip says that they serve |
 | A delayed admission request from a replacement that has itself been replaced would evict its successor | review | The seed calls the address back to confirm the disk id, and the change names the disk that it replaces |

@@ -43,5 +43,7 @@ Movement is 1.00 times the minimum in every measured layout but two racks (1,188
 
 ## Open
 
-Peers and tokens still grow with every change. Spending some of the 5% tolerance on fewer, larger donations would slow
-that; it has not been tried.
+Peers and tokens still grow with every change: after all 150 nodes have been exchanged one by one, by joining and
+decommissioning, a node has 70 peers and 73 tokens. Planning in units of four ranges would cap that near 40 and 20
+within the 5% tolerance, but the unit would have to shrink as the cluster grows, and each such step would move more than
+the minimum. It has not been built.

@@ -31,7 +31,7 @@ public final class NodeRows {
 
     /** Returns whether drivers are told of the node. They learn of a joining one once its tokens are final. */
     public static boolean isAdvertised(NodeInfo node) {
-        return node.state() != NodeState.JOINING;
+        return node.state() != NodeState.ADMITTED && node.state() != NodeState.JOINING;
     }
 
     public static InetAddress getAddress(NodeInfo node) {

@@ -80,7 +80,7 @@ final class Supervisor {
 
     private static boolean hasLeft(SimulatedNode node) {
         NodeInfo member = node.findMember();
-        return node.isLeaving() && (member == null || !member.state().isPlaceable());
+        return node.isLeaving() && (member == null || member.state().isDeparting());
     }
 
     private static boolean hasCause(Throwable failure, Class<? extends Throwable> type) {
