@@ -111,6 +111,18 @@ class ReadWriteTest {
     }
 
     @Test
+    void comparesDecimalKeysNumericallyAndKeepsTheirScale() {
+        client.run(
+                "CREATE TABLE prices (k int, price decimal, m map<decimal, int>, PRIMARY KEY (k, price))",
+                "UPDATE prices SET m = {2.0: 1, 10.00: 2} WHERE k = 1 AND price = 19.90");
+        assertThat(client.select("SELECT price, m FROM prices WHERE k = 1 AND price = 19.9"))
+                .containsExactly("19.90 {2.0:1,10.00:2}");
+
+        client.run("UPDATE prices SET m -= {2, 10} WHERE k = 1 AND price = 19.900");
+        assertThat(client.select("SELECT * FROM prices")).isEmpty();
+    }
+
+    @Test
     void leavesUnsetValuesUnchanged() {
         Prepared update = client.prepare("UPDATE t SET v = ?, s = ? WHERE k = 1 AND a = 1 AND b = ''");
 

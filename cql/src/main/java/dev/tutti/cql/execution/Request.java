@@ -54,6 +54,11 @@ public final class Request {
             throw new CqlException(
                     ErrorCode.OVERLOADED, "The shard has its limit of " + maxCount + " requests in flight");
         }
+        reserveBytes(byteCount);
+    }
+
+    /** Charges byteCount to the shard's budget until the request is answered, or throws Overloaded. */
+    public void reserveBytes(int byteCount) {
         if (!shard.getBudget().tryAcquire(byteCount)) {
             throw shard.getBudget().createOverloadedError();
         }

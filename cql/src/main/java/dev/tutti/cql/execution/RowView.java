@@ -4,6 +4,7 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
@@ -50,6 +51,7 @@ public final class RowView {
     private List<Column> clustering = List.of();
     private byte[] partitionKey = Bytes.EMPTY;
     private byte[] rows = Bytes.EMPTY;
+    private int lastKeyColumnId;
     private long nowSeconds;
     private boolean isReversed;
     private long rowNumber;
@@ -72,6 +74,7 @@ public final class RowView {
         rowNumber = lastRowNumber + 1;
         lastRowNumber = rowNumber + newRows.length + 1;
         clustering = table.getClustering();
+        lastKeyColumnId = clustering.isEmpty() ? 0 : clustering.getLast().id();
         partitionKey = command.key().bytes();
         rows = newRows;
         nowSeconds = command.nowSeconds();
@@ -145,12 +148,15 @@ public final class RowView {
         return row.next();
     }
 
-    /** Returns whether the row has a live atom. Columns that a newer schema added count, but are not shown. */
+    /**
+     * Returns whether the row has a live atom. Columns that a newer schema added count, but are not shown. A cell of a
+     * clustering column only holds the exact form of its value, and does not count.
+     */
     private boolean loadCells(long validRowNumber) {
         boolean isLive = false;
         for (atom.reset(row); atom.next(); ) {
             if (atom.isLive(nowSeconds)) {
-                isLive = true;
+                isLive |= atom.columnId() > lastKeyColumnId || atom.columnId() == Atoms.ROW_MARKER_COLUMN;
                 if (atom.columnId() < clusteringEnds.length) {
                     setValue(atom.columnId(), IN_ROWS, atom.valueOffset(), atom.valueLength(), validRowNumber);
                 }
@@ -171,7 +177,9 @@ public final class RowView {
             }
             int start = clusteringValues.length();
             column.type().decodeOrdered(keyReader, clusteringValues);
-            setValue(column.id(), IN_CLUSTERING, start, clusteringValues.length() - start, rowNumber);
+            if (slots[column.id() * SLOT_LENGTH + LAST_ROW_NUMBER] != rowNumber) {
+                setValue(column.id(), IN_CLUSTERING, start, clusteringValues.length() - start, rowNumber);
+            }
             keyPosition += remainingLength - keyReader.remaining();
             clusteringEnds[index] = keyPosition;
         }
@@ -250,12 +258,19 @@ public final class RowView {
         int fieldOffset = Wire.beginBytes(output);
         int countOffset = output.reserve(Integer.BYTES);
         int entryCount = 0;
+        boolean isKeyInCell = type.getKeyType().hasLossyOrder();
         for (openCells(column); nextCell(column); entryCount++) {
-            int keyOffset = Wire.beginBytes(output);
-            type.getKeyType().decodeOrdered(keyReader.reset(rows, atom.pathOffset(), atom.pathLength()), output);
-            Wire.endBytes(output, keyOffset);
+            int keyFieldLength = isKeyInCell ? Integer.BYTES + Bytes.getInt(rows, atom.valueOffset()) : 0;
+            if (isKeyInCell) {
+                output.writeBytes(rows, atom.valueOffset(), keyFieldLength);
+            } else {
+                int keyOffset = Wire.beginBytes(output);
+                type.getKeyType().decodeOrdered(keyReader.reset(rows, atom.pathOffset(), atom.pathLength()), output);
+                Wire.endBytes(output, keyOffset);
+            }
             if (type.kind() == CollectionType.Kind.MAP) {
-                output.writeInt(atom.valueLength()).writeBytes(rows, atom.valueOffset(), atom.valueLength());
+                int valueLength = atom.valueLength() - keyFieldLength;
+                output.writeInt(valueLength).writeBytes(rows, atom.valueOffset() + keyFieldLength, valueLength);
             }
         }
         Bytes.putInt(output.array(), countOffset, entryCount);

@@ -26,6 +26,7 @@ public final class Wire {
     private Wire() {}
 
     /** Returns whether {@link #readValue} returned value for a variable that the client left unset. */
+    @SuppressWarnings("ReferenceEquality") // UNSET is a sentinel that differs from an empty value only by identity.
     public static boolean isUnset(byte @Nullable [] value) {
         return value == UNSET;
     }

@@ -23,6 +23,7 @@ abstract sealed class RowCollector {
     final RowView row;
     final int maxPageBytes;
     private @Nullable ByteWriter buffer;
+    private int reservedByteCount;
 
     RowCollector(Request request, Selection selection) {
         this.request = request;
@@ -52,6 +53,14 @@ abstract sealed class RowCollector {
             buffer = request.getShard().takeBuffer();
         }
         return buffer;
+    }
+
+    /** Charges the collected rows to the shard's budget. Called when they have to be held while more are read. */
+    final void reserveBuffer() {
+        if (buffer != null) {
+            request.reserveBytes(buffer.length() - reservedByteCount);
+            reservedByteCount = buffer.length();
+        }
     }
 
     final void writeCurrentRow() {

@@ -212,8 +212,11 @@ final class SelectExecution {
             collector.respond(remainingCount == 0 ? null : state.encode(template.table()));
         } else if (request.getSession().isClosed()) {
             request.fail(CqlException.protocol("The connection was closed during the read"));
-        } else if (boundary != null) {
-            read.resumeAt(boundary);
+        } else {
+            collector.reserveBuffer();
+            if (boundary != null) {
+                read.resumeAt(boundary);
+            }
         }
     }
 

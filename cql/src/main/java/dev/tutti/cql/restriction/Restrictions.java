@@ -124,6 +124,11 @@ public final class Restrictions {
                 .toList();
     }
 
+    /** Returns the values behind {@link #evaluateRowKeys}, by clustering position. */
+    public List<byte[][]> evaluateClusteringValues(Request request) {
+        return clusteringPrefix.evaluateCombinations(request);
+    }
+
     /** Returns the selected rows as ascending, disjoint and non-empty slices. */
     public List<RowSlice> evaluateSlices(Request request) {
         if (!hasClusteringRelation()) {

@@ -20,7 +20,7 @@ import org.antlr.v4.runtime.tree.ParseTree;
 
 /** The bind variables of one statement, numbered in the order of their markers. Filled during compilation. */
 public final class Variables {
-    private final Map<MarkerContext, Integer> indexesByMarker = new IdentityHashMap<>();
+    private final IdentityHashMap<MarkerContext, Integer> indexesByMarker = new IdentityHashMap<>();
     private final Map<Integer, ColumnSpec> specsByIndex = new TreeMap<>();
     private final Map<Column, Integer> indexesByPartitionKeyColumn = new LinkedHashMap<>();
     private int partitionKeyColumnCount;

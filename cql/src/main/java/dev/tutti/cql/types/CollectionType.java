@@ -128,7 +128,7 @@ public record CollectionType(Kind kind, List<CqlType> itemTypes, boolean isFroze
 
     @Override
     public boolean contains(NativeType leafType) {
-        return itemTypes.stream().anyMatch(type -> type.contains(leafType));
+        return itemTypes.getFirst().contains(leafType) || itemTypes.getLast().contains(leafType);
     }
 
     @Override

@@ -30,6 +30,11 @@ public sealed interface CqlType permits NativeType, CollectionType, TupleType {
     /** Returns whether the type is or contains leafType. */
     boolean contains(NativeType leafType);
 
+    /** Returns whether the ordered encoding drops information that clients can see, namely the scale of a decimal. */
+    default boolean hasLossyOrder() {
+        return contains(NativeType.DECIMAL);
+    }
+
     /** Returns whether each element is stored as a cell of its own. */
     default boolean isMultiCell() {
         return false;

@@ -98,22 +98,22 @@ final class Durations {
 
     /** The count of leading one bits in the first byte is the count of further bytes. */
     private static void writeVint(ByteWriter output, long value) {
-        long zigzag = value << 1 ^ value >> 63;
+        long zigzag = (value << 1) ^ (value >> 63);
         int extraByteCount = Math.min(Long.BYTES, (63 - Long.numberOfLeadingZeros(zigzag | 1)) / 7);
-        int firstBits = extraByteCount == Long.BYTES ? 0 : (int) (zigzag >>> Byte.SIZE * extraByteCount);
+        int firstBits = extraByteCount == Long.BYTES ? 0 : (int) (zigzag >>> (Byte.SIZE * extraByteCount));
         output.writeByte(~(0xFF >> extraByteCount) | firstBits);
         for (int index = extraByteCount - 1; index >= 0; index--) {
-            output.writeByte((int) (zigzag >>> Byte.SIZE * index));
+            output.writeByte((int) (zigzag >>> (Byte.SIZE * index)));
         }
     }
 
     private static long readVint(ByteReader input) {
         int firstByte = input.readUnsignedByte();
         int extraByteCount = Integer.numberOfLeadingZeros(~(firstByte << 24));
-        long zigzag = firstByte & 0xFF >> extraByteCount;
+        long zigzag = firstByte & (0xFF >> extraByteCount);
         for (int index = 0; index < extraByteCount; index++) {
-            zigzag = zigzag << Byte.SIZE | input.readUnsignedByte();
+            zigzag = (zigzag << Byte.SIZE) | input.readUnsignedByte();
         }
-        return zigzag >>> 1 ^ -(zigzag & 1);
+        return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 }

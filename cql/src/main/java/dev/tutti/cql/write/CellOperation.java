@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.cql.execution.Request;
@@ -8,6 +9,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +35,28 @@ sealed interface CellOperation {
             List<byte[]> items = type.split(collection);
             boolean isMap = type.kind() == CollectionType.Kind.MAP;
             for (int index = 0; index < items.size(); index += isMap ? 2 : 1) {
-                writeCell(
-                        column.id(), createPath(column, items.get(index)), isMap ? items.get(index + 1) : Bytes.EMPTY);
+                writeElement(column, items.get(index), isMap ? items.get(index + 1) : Bytes.EMPTY);
             }
         }
-    }
 
-    private static byte[] createPath(Column column, byte[] element) {
-        if (element.length > Wire.MAX_SHORT_LENGTH) {
-            throw CqlException.limitExceeded("Set element or map key length", element.length, Wire.MAX_SHORT_LENGTH);
+        /**
+         * Writes a map entry or set element, or its tombstone if value is null. If the path cannot reproduce the key,
+         * the cell starts with the key as [bytes].
+         */
+        void writeElement(Column column, byte[] key, byte @Nullable [] value) {
+            if (key.length > Wire.MAX_SHORT_LENGTH) {
+                throw CqlException.limitExceeded("Set element or map key length", key.length, Wire.MAX_SHORT_LENGTH);
+            }
+            CqlType keyType = ((CollectionType) column.type()).getKeyType();
+            byte[] cell = value != null && keyType.hasLossyOrder()
+                    ? new ByteWriter()
+                            .writeInt(key.length)
+                            .writeBytes(key)
+                            .writeBytes(value)
+                            .toByteArray()
+                    : value;
+            writeCell(column.id(), keyType.toOrderedBytes(key), cell);
         }
-        return ((CollectionType) column.type()).getKeyType().toOrderedBytes(element);
     }
 
     /** Sets a column that is one cell; with null, deletes any column. */
@@ -80,8 +93,7 @@ sealed interface CellOperation {
         public void write(Request request, CellWriter cells) {
             byte[] value = term.evaluate(request);
             if (value != null && !Wire.isUnset(value)) {
-                setType.split(value)
-                        .forEach(element -> cells.writeCell(column.id(), createPath(column, element), null));
+                setType.split(value).forEach(element -> cells.writeElement(column, element, null));
             }
         }
     }
@@ -90,10 +102,10 @@ sealed interface CellOperation {
     record SetElement(Column column, Term key, Term term) implements CellOperation {
         @Override
         public void write(Request request, CellWriter cells) {
-            byte[] path = createPath(column, key.evaluateRequired(request, "an element's key"));
+            byte[] element = key.evaluateRequired(request, "an element's key");
             byte[] value = term.evaluate(request);
             if (!Wire.isUnset(value)) {
-                cells.writeCell(column.id(), path, value);
+                cells.writeElement(column, element, value);
             }
         }
     }

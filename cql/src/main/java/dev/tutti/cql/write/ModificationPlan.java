@@ -2,6 +2,8 @@ package dev.tutti.cql.write;
 
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
@@ -13,8 +15,11 @@ import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.restriction.Restrictions;
+import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.term.Term;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +38,9 @@ public final class ModificationPlan implements Plan {
     private final Restrictions restrictions;
     private final WriteAttributes attributes;
     private final RowEffect rowEffect;
+
+    /** The clustering columns whose values the row key may not reproduce, if the statement can create rows. */
+    private final List<Column> lossyColumns;
 
     /**
      * The operations in groups, each ascending by column and with at most one per column, so that a group writes a
@@ -56,6 +64,10 @@ public final class ModificationPlan implements Plan {
         description = verb + " " + table;
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
+        boolean createsRows = regularGroups.length > 0 && !verb.equals("DELETE");
+        lossyColumns = table.getClustering().stream()
+                .filter(column -> createsRows && column.type().hasLossyOrder())
+                .toList();
     }
 
     private static CellOperation[][] groupOperations(
@@ -142,6 +154,27 @@ public final class ModificationPlan implements Plan {
         for (int index = 0; index < rowKeys.size(); index++) {
             addRow(request, write, key, rowKeys.get(index), regularGroups, rowEffect, cells);
         }
+        if (!lossyColumns.isEmpty()) {
+            restrictions
+                    .evaluateClusteringValues(request)
+                    .forEach(values -> addExactClustering(request, write, key, values, cells));
+        }
+    }
+
+    /** Stores each clustering value that differs from its decoded row key, such as 1.50, as a cell of its column. */
+    private void addExactClustering(
+            Request request, WriteExecution write, PartitionKey key, byte[][] values, CellOperation.CellWriter cells) {
+        var operations = new ArrayList<CellOperation>();
+        for (Column column : lossyColumns) {
+            byte[] value = values[column.position()];
+            var decoded = new ByteWriter();
+            column.type().decodeOrdered(new ByteReader(column.type().toOrderedBytes(value)), decoded);
+            if (!Arrays.equals(decoded.toByteArray(), value)) {
+                operations.add(new CellOperation.SetCell(column, new Term.Constant(value)));
+            }
+        }
+        CellOperation[][] groups = groupOperations(operations, ColumnKind.CLUSTERING, false);
+        addRow(request, write, key, table.createRowKey(values), groups, RowEffect.NONE, cells);
     }
 
     private static void addRow(

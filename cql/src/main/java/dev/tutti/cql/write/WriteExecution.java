@@ -74,7 +74,7 @@ public final class WriteExecution implements RequestCallback<WriteAcknowledgemen
     public void start() {
         if (mutations.size() > 1) {
             mergeByPartition();
-            request.admit((int) byteCount);
+            request.reserveBytes((int) byteCount);
         }
         if (writeType == Failures.WriteType.BATCH && mutations.size() > 1) {
             throw CqlException.unsupported("logged batches over several partitions (this one has " + mutations.size()

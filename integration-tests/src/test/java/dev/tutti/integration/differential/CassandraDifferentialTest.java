@@ -76,10 +76,9 @@ class CassandraDifferentialTest {
                 .isEmpty();
     }
 
-    private void recreateKeyspace(String name) {
-        requireAgreement("DROP KEYSPACE IF EXISTS " + name);
-        requireAgreement(
-                "CREATE KEYSPACE " + name + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
+    private static void recreateKeyspace(String name) {
+        tutti.recreateKeyspace(name);
+        cassandra.recreateKeyspace(name);
     }
 
     private void requireAgreement(String text) {

@@ -62,6 +62,14 @@ final class ComparedServer implements AutoCloseable {
                 .build();
     }
 
+    /** Creates an empty keyspace with three copies, or as many as there are nodes. */
+    void recreateKeyspace(String name) {
+        int factor = Math.min(3, session.getMetadata().getNodes().size());
+        session.execute("DROP KEYSPACE IF EXISTS " + name);
+        session.execute("CREATE KEYSPACE " + name
+                + " WITH replication = {'class': 'SimpleStrategy', 'replication_factor': " + factor + "}");
+    }
+
     Outcome execute(GeneratedStatement generated) {
         var lines = new ArrayList<String>();
         try {

@@ -27,7 +27,7 @@ record ValueType(String name, List<ValueType> parameters, Function<RandomGenerat
             createScalar("boolean", "true false"),
             createScalar("float", "0.0 -0.0 1.5 -2 1e10 NaN Infinity -Infinity"),
             createScalar("double", "0.0 -0.0 1.5 -2.25 1e-300 NaN Infinity -Infinity"),
-            createScalar("decimal", "0 1 -1 1.5 1.55 -1.5 -1.55 100 0.001 -0.01 99.9 1E+50"),
+            createScalar("decimal", "0.00 1 -1 1.50 1.55 -1.5 -1.55 100 2E+2 0.001 -0.01 99.9 1E+50"),
             createScalar("inet", "'127.0.0.1' '0.0.0.0' '200.1.2.3' '::1' 'fe80::2'"),
             createScalar("date", "'1970-01-01' '1969-12-31' '2024-02-29' '0001-01-01' 2147483700"),
             createScalar("time", "'00:00:00' '12:30:01.5' '23:59:59.999999999' 1000"),

@@ -15,7 +15,7 @@ CREATE KEYSPACE differential_x WITH other = 3
 CREATE KEYSPACE "differential x" WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
 CREATE KEYSPACE differential_with_a_name_that_is_longer_than_48_characters WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}
 CREATE KEYSPACE differential_x WITH replication = {'class': 'NetworkTopologyStrategy', 'replication_factor': 1} AND durable_writes = true
-SELECT durable_writes, replication FROM system_schema.keyspaces WHERE keyspace_name IN ('differential', 'differential_x')
+SELECT durable_writes, replication FROM system_schema.keyspaces WHERE keyspace_name IN ('differential_x', 'differential_y')
 ALTER KEYSPACE differential_x WITH replication = {'class': 'org.apache.cassandra.locator.NetworkTopologyStrategy', 'dc1': '1'}
 ALTER KEYSPACE differential_x WITH durable_writes = true
 DROP KEYSPACE differential_x
