@@ -6,7 +6,7 @@ import dev.tutti.core.bytes.ByteWriter;
 public interface ClientChannel {
     /**
      * Returns the buffer of bytes not yet sent. The connection appends whole frames and then calls {@link
-     * #requestFlush}, within one task, so the channel may drain or replace the buffer between tasks.
+     * #requestFlush}, within one task, so the channel may drain or replace the buffer in that call or later.
      */
     ByteWriter getOutput();
 

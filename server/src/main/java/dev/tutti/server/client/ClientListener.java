@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 /** The CQL port. The control loop accepts, and hands each connection to the shard with the fewest. Thread-safe. */
 public final class ClientListener {
     /** @param channels the open connections, those still moving to loop included */
-    private record Shard(int index, NettyEventLoop loop, Set<Channel> channels) {}
+    private record Shard(int index, NettyEventLoop loop, Set<Channel> channels, ClientSocket.Buffers buffers) {}
 
     private final ClientSettings settings;
     private final Tls tls;
@@ -37,7 +37,7 @@ public final class ClientListener {
         this.cql = cql;
         List<NettyEventLoop> loops = threads.getShardLoops();
         shards = IntStream.range(0, loops.size())
-                .mapToObj(index -> new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet()))
+                .mapToObj(index -> new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet(), new ClientSocket.Buffers()))
                 .toList();
         limiter = new ConnectionLimiter("CQL", settings.maxConnections(), settings.maxConnectionsPerAddress());
         NettyEventLoop controlLoop = threads.getControlLoop();
@@ -85,7 +85,7 @@ public final class ClientListener {
             tls.addClientListenerHandler(channel);
             channel.pipeline()
                     .addLast(new ClientSocket(
-                            shard.loop(), channel, settings, socket -> cql.openConnection(shard.index(), socket)));
+                            shard.loop(), channel, settings, shard.buffers(), socket -> cql.openConnection(shard.index(), socket)));
         });
     }
 }

@@ -1,5 +1,7 @@
 package dev.tutti.server.client;
 
+import java.util.ArrayDeque;
+
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.cql.ClientChannel;
@@ -28,18 +30,24 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     /** Large output goes to the socket before the iteration ends, so that backpressure notices it. */
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
-    /** Input is consumed in pieces of this size, between which backpressure applies. */
     private static final int INPUT_PIECE_BYTES = 16 << 10;
+    private static final int MAX_SPARE_OUTPUT_COUNT = 32;
 
-    private static final ThreadLocal<byte[]> INPUT_PIECE = ThreadLocal.withInitial(() -> new byte[INPUT_PIECE_BYTES]);
+    /** The buffers that the sockets of one loop share, so that an idle connection holds none. */
+    static final class Buffers {
+        private final byte[] input = new byte[INPUT_PIECE_BYTES];
+        private final ArrayDeque<ByteWriter> spareOutputs = new ArrayDeque<>();
+    }
 
+    private final Buffers buffers;
     private final ClientSettings settings;
     private final String remoteAddress;
-    private final ByteWriter output = new ByteWriter();
+    
     private final Runnable flushTask = this::flush;
     private final CqlConnection connection;
     private final Cancellable loginTimeout;
-    private @Nullable Cancellable stallTimeout;
+    private @Nullable ByteWriter output;
+private @Nullable Cancellable stallTimeout;
     private boolean isFlushQueued;
     private boolean isClosing;
     private boolean hasNewInput = true;
@@ -47,10 +55,9 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     ClientSocket(
             NettyEventLoop loop,
             Channel channel,
-            ClientSettings settings,
-            Function<ClientChannel, CqlConnection> open) {
+            ClientSettings settings, Buffers buffers, Function<ClientChannel, CqlConnection> open) {
         super(loop, channel);
-        this.settings = settings;
+        this.settings = settings; this.buffers = buffers;
         remoteAddress = Sockets.getRemoteHost(channel);
         channel.config()
                 .setWriteBufferWaterMark(
@@ -74,24 +81,23 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     @Override
     protected void handleInput(ByteBuf input) {
         hasNewInput = true;
-        byte[] piece = INPUT_PIECE.get();
+        byte[] piece = buffers.input;
         while (input.isReadable() && !isClosing) {
             int length = Math.min(input.readableBytes(), piece.length);
             input.readBytes(piece, 0, length);
             connection.receive(piece, 0, length);
-            if (output.length() > MAX_BUFFERED_BYTES) {
-                writeOutput();
-            }
+            
         }
     }
 
     @Override
     public ByteWriter getOutput() {
-        return output;
+        if (output == null) { output = buffers.spareOutputs.isEmpty() ? new ByteWriter() : buffers.spareOutputs.pop(); }
+return output;
     }
 
     @Override
-    public void requestFlush() {
+    public void requestFlush() { if (output != null && output.length() > MAX_BUFFERED_BYTES) { writeOutput(output); }
         if (!isFlushQueued) {
             isFlushQueued = true;
             loop.runFlush(flushTask);
@@ -100,21 +106,24 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     private void flush() {
         isFlushQueued = false;
-        writeOutput();
+if (output != null) { writeOutput(output);
+if (buffers.spareOutputs.size() < MAX_SPARE_OUTPUT_COUNT) { buffers.spareOutputs.push(output); }
+output = null; }
         if (isClosing) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 
-    private void writeOutput() {
-        if (getUnsentBytes() > (long) MAX_OUTPUT_OVERSHOOT_FACTOR * settings.maxOutputBytes()) {
-            isClosing = true;
-            output.clear();
-            Sockets.abort(channel);
-        } else if (output.length() > 0) {
-            writeAndClear(output);
-        }
-    }
+    private void writeOutput(ByteWriter frames) { if (isBacklogExcessive()) { isClosing = true; frames.clear(); Sockets.abort(channel); } else if (frames.length() > 0) { writeAndClear(frames); } }
+
+/** Many stalled clients must not exhaust the socket buffers together, so the limit falls as those fill up. */
+private boolean isBacklogExcessive() {
+long unsentBytes = getUnsentBytes();
+if (unsentBytes == 0) { return false; }
+double usedShare = Sockets.getUsedBufferShare();
+int factor = usedShare < 0.4 ? MAX_OUTPUT_OVERSHOOT_FACTOR : usedShare < 0.7 ? 1 : 0;
+return unsentBytes > (long) factor * settings.maxOutputBytes();
+}
 
     @Override
     public void closeAfterFlush() {

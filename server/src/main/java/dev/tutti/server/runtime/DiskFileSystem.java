@@ -1,11 +1,13 @@
 package dev.tutti.server.runtime;
 
+import java.nio.file.OpenOption;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
+
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.IOException;
@@ -43,16 +45,18 @@ public final class DiskFileSystem implements FileSystem {
     private static FileChannel openSynchronous(Path file) throws IOException {
         try {
             if (SYNCHRONOUS_ALIGNMENT % Files.getFileStore(file).getBlockSize() == 0) {
-                return FileChannel.open(file, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(file, WRITE, DSYNC, findDirectOption());
             }
-        } catch (UnsupportedOperationException | IOException _) {
+        } catch (UnsupportedOperationException | ReflectiveOperationException | IOException _) {
             // A failure that has nothing to do with O_DIRECT recurs below.
         }
         return FileChannel.open(file, WRITE, DSYNC);
     }
 
-    @Override
-    public void createDirectories(Path directory) throws IOException {
+    /** The option is in the module jdk.unsupported, which a runtime image may lack. */
+private static OpenOption findDirectOption() throws ReflectiveOperationException { return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null); }
+
+@Override public void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent == null || Files.isDirectory(directory)) {
             return;

@@ -1,5 +1,7 @@
 package dev.tutti.server.runtime;
 
+import io.netty.util.internal.PlatformDependent;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -95,7 +97,10 @@ public final class Sockets {
         return binding.channel();
     }
 
-    public static InetSocketAddress createAddress(String ipLiteral, int port) {
+    /** Returns the part of the JVM's direct memory limit, which defaults to the heap size, that socket buffers take. */
+public static double getUsedBufferShare() { return (double) PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory() / PlatformDependent.maxDirectMemory(); }
+
+public static InetSocketAddress createAddress(String ipLiteral, int port) {
         return new InetSocketAddress(InetAddress.ofLiteral(ipLiteral), port);
     }
 
