@@ -22,22 +22,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Wires the modules that a request passes through, from the client's socket to the disk. */
 public final class NodeStack implements AutoCloseable {
     /** The parts that exist once the node has joined its cluster. */
-    public record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {
-        private static final long CLOSE_TIMEOUT_SECONDS = 10;
+    public record Services(DataNode dataNode, RequestMonitor requestMonitor, CqlService cql) {}
 
-        /** Blocks. The log holds every acknowledged write, so storage that does not close in time loses nothing. */
-        public void closeStorage() {
-            dataNode.close()
-                    .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                    .handle((_, _) -> null)
-                    .join();
-        }
-    }
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeStack.class);
+    private static final long CLOSE_TIMEOUT_SECONDS = 3;
 
+    private final CompletableFuture<Void> loopFailure = new CompletableFuture<>();
     private final Configuration configuration;
     private final Tls tls;
     private final PasswordAuthenticator authenticator;
@@ -49,7 +45,10 @@ public final class NodeStack implements AutoCloseable {
         this.configuration = configuration;
         tls = new Tls(configuration.security());
         authenticator = new PasswordAuthenticator(configuration.security().credentialsDirectory());
-        threads = new NodeThreads(threadNamePrefix, configuration.node().getEffectiveShardCount(), failureListener);
+        threads = new NodeThreads(threadNamePrefix, configuration.node().getEffectiveShardCount(), failure -> {
+            loopFailure.completeExceptionally(failure);
+            failureListener.accept(failure);
+        });
         network = new InternodeNetwork(configuration.node().listenAddress(), configuration.internode(), tls, threads);
     }
 
@@ -102,6 +101,17 @@ public final class NodeStack implements AutoCloseable {
                 authenticator,
                 requestMonitor);
         return new Services(dataNode, requestMonitor, cql);
+    }
+
+    /** Blocks. The log holds every acknowledged write, so storage that does not close in order loses nothing. */
+    public void closeStorage(Services services) {
+        CompletableFuture.anyOf(services.dataNode().close(), loopFailure)
+                .orTimeout(CLOSE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .exceptionally(failure -> {
+                    LOGGER.warn("Storage did not close in order; no acknowledged write is affected", failure);
+                    return null;
+                })
+                .join();
     }
 
     /** Stops all threads, which closes all sockets. */

@@ -26,11 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts {
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
@@ -68,8 +65,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private final long startNanos = System.nanoTime();
     private final CompletableFuture<Void> readiness = new CompletableFuture<>();
 
-    /** Completes exceptionally if the reason to stop is a failure. */
-    private final CompletableFuture<Void> stopRequest = new CompletableFuture<>();
+    private final StopSignal stopSignal = new StopSignal();
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile NodeState state = NodeState.STARTING;
@@ -81,7 +77,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         this.configuration = configuration;
         this.fileSystem = fileSystem;
         this.dataDirectory = dataDirectory;
-        stack = new NodeStack("tutti", configuration, stopRequest::completeExceptionally);
+        stack = new NodeStack("tutti", configuration, stopSignal::reportFailure);
     }
 
     /**
@@ -155,8 +151,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         boolean isComplete;
         do {
             listener.closeIdleConnections();
-            isComplete = waitUntil(DRAIN_IDLE_PERIOD, () -> listener.getConnectionCount() == 0);
-        } while (!isComplete && !stopRequest.isDone() && System.nanoTime() - deadlineNanos < 0);
+            isComplete = stopSignal.waitUntil(DRAIN_IDLE_PERIOD, () -> listener.getConnectionCount() == 0);
+        } while (!isComplete && !stopSignal.isRaised() && System.nanoTime() - deadlineNanos < 0);
         state = NodeState.DRAINED;
         LOGGER.info(isComplete ? "Drained" : "Drained, but some clients are still connected");
     }
@@ -164,7 +160,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     /** Stops the node, and blocks until its files and ports are released. Idempotent. */
     @Override
     public void close() {
-        stopRequest.complete(null);
+        stopSignal.requestStop();
         termination.exceptionally(_ -> null).join();
     }
 
@@ -209,16 +205,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private void runLifeCycle(CompletableFuture<Services> services) {
         try {
-            CompletableFuture.anyOf(services, stopRequest).join();
-            if (!stopRequest.isDone()) {
+            if (stopSignal.awaitCompletion(services)) {
                 serve(services.join());
             }
-            stopRequest.join();
+            stopSignal.awaitReason();
             leaveCluster();
             releaseResources();
             termination.complete(null);
         } catch (IOException | RuntimeException | Error e) {
-            stopRequest.complete(null);
+            stopSignal.requestStop();
             NodeFailureException failure = describeFailure(Futures.unwrap(e));
             releaseResources();
             termination.completeExceptionally(failure);
@@ -235,21 +230,20 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             if (failure == null) {
                 Thread.startVirtualThread(this::stopAfterDecommission);
             } else {
-                stopRequest.completeExceptionally(failure);
+                stopSignal.reportFailure(failure);
             }
         });
         if (configuration.node().warmUpTimeoutNanos() > 0 && isClusterBusy(services.dataNode())) {
             var _ = WarmUp.run(
                     configuration,
                     dataDirectory.getPath().resolve("warm-up"),
-                    () -> stopRequest.isDone() || state != NodeState.STARTING);
+                    () -> stopSignal.isRaised() || state != NodeState.STARTING);
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
-        var _ = waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
-        var _ = CompletableFuture.anyOf(services.dataNode().waitUntilReadable(), stopRequest)
-                .join();
+        var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
+        var _ = stopSignal.awaitCompletion(services.dataNode().waitUntilReadable());
         openClientPort(services);
-        while (!awaitStopRequest(RELOAD_INTERVAL)) {
+        while (stopSignal.sleep(RELOAD_INTERVAL)) {
             stack.getTls().reloadCertificates();
             stack.getAuthenticator().reloadAccounts();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
@@ -260,7 +254,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         ClusterMetadata metadata = dataNode.getCluster().getMetadata();
         return metadata.getNodes().size() > 1
                 && !metadata.getTables().isEmpty()
-                && waitUntil(TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
+                && stopSignal.waitUntil(
+                        TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
     }
 
     private static long countReplicaOperations(DataNode dataNode) {
@@ -275,7 +270,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     }
 
     private synchronized void openClientPort(Services services) throws IOException {
-        if (state != NodeState.STARTING || stopRequest.isDone()) {
+        if (state != NodeState.STARTING || stopSignal.isRaised()) {
             return;
         }
         clientListener = stack.openClientPort(
@@ -297,7 +292,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private void stopAfterDecommission() {
         LOGGER.info("The node is decommissioned and stops");
         drain();
-        stopRequest.complete(null);
+        stopSignal.requestStop();
     }
 
     private void leaveCluster() {
@@ -305,7 +300,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         if (current != null) {
             current.services().dataNode().getCluster().setLocalStatus(NodeStatus.DOWN);
             LockSupport.parkNanos(DEPARTURE_DELAY.toNanos());
-            current.services().closeStorage();
+            stack.closeStorage(current.services());
         }
     }
 
@@ -319,29 +314,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         } catch (IOException e) {
             LOGGER.warn("Cannot unlock the data directory: {}", e.toString());
         }
-    }
-
-    /** Returns false if timeout passed, or the node is to stop, before condition held. */
-    private boolean waitUntil(Duration timeout, BooleanSupplier condition) {
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
-        while (!condition.getAsBoolean()) {
-            if (System.nanoTime() - deadlineNanos >= 0 || awaitStopRequest(POLL_INTERVAL)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private boolean awaitStopRequest(Duration timeout) {
-        try {
-            stopRequest.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return true;
-        } catch (ExecutionException | TimeoutException _) {
-            // The state of stopRequest tells these two apart.
-        }
-        return stopRequest.isDone();
     }
 
     private static NodeFailureException describeFailure(Throwable cause) {

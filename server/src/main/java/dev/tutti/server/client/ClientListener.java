@@ -37,7 +37,8 @@ public final class ClientListener {
         this.cql = cql;
         List<NettyEventLoop> loops = threads.getShardLoops();
         shards = IntStream.range(0, loops.size())
-                .mapToObj(index -> new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet(), new ClientSocket.Buffers()))
+                .mapToObj(index ->
+                        new Shard(index, loops.get(index), ConcurrentHashMap.newKeySet(), new ClientSocket.Buffers()))
                 .toList();
         limiter = new ConnectionLimiter("CQL", settings.maxConnections(), settings.maxConnectionsPerAddress());
         NettyEventLoop controlLoop = threads.getControlLoop();
@@ -85,7 +86,11 @@ public final class ClientListener {
             tls.addClientListenerHandler(channel);
             channel.pipeline()
                     .addLast(new ClientSocket(
-                            shard.loop(), channel, settings, shard.buffers(), socket -> cql.openConnection(shard.index(), socket)));
+                            shard.loop(),
+                            channel,
+                            settings,
+                            shard.buffers(),
+                            socket -> cql.openConnection(shard.index(), socket)));
         });
     }
 }

@@ -1,7 +1,5 @@
 package dev.tutti.server.client;
 
-import java.util.ArrayDeque;
-
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.cql.ClientChannel;
@@ -16,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
+import java.util.ArrayDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,12 +41,12 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     private final Buffers buffers;
     private final ClientSettings settings;
     private final String remoteAddress;
-    
+
     private final Runnable flushTask = this::flush;
     private final CqlConnection connection;
     private final Cancellable loginTimeout;
     private @Nullable ByteWriter output;
-private @Nullable Cancellable stallTimeout;
+    private @Nullable Cancellable stallTimeout;
     private boolean isFlushQueued;
     private boolean isClosing;
     private boolean hasNewInput = true;
@@ -55,9 +54,12 @@ private @Nullable Cancellable stallTimeout;
     ClientSocket(
             NettyEventLoop loop,
             Channel channel,
-            ClientSettings settings, Buffers buffers, Function<ClientChannel, CqlConnection> open) {
+            ClientSettings settings,
+            Buffers buffers,
+            Function<ClientChannel, CqlConnection> open) {
         super(loop, channel);
-        this.settings = settings; this.buffers = buffers;
+        this.settings = settings;
+        this.buffers = buffers;
         remoteAddress = Sockets.getRemoteHost(channel);
         channel.config()
                 .setWriteBufferWaterMark(
@@ -86,18 +88,22 @@ private @Nullable Cancellable stallTimeout;
             int length = Math.min(input.readableBytes(), piece.length);
             input.readBytes(piece, 0, length);
             connection.receive(piece, 0, length);
-            
         }
     }
 
     @Override
     public ByteWriter getOutput() {
-        if (output == null) { output = buffers.spareOutputs.isEmpty() ? new ByteWriter() : buffers.spareOutputs.pop(); }
-return output;
+        if (output == null) {
+            output = buffers.spareOutputs.isEmpty() ? new ByteWriter() : buffers.spareOutputs.pop();
+        }
+        return output;
     }
 
     @Override
-    public void requestFlush() { if (output != null && output.length() > MAX_BUFFERED_BYTES) { writeOutput(output); }
+    public void requestFlush() {
+        if (output != null && output.length() > MAX_BUFFERED_BYTES) {
+            writeOutput(output);
+        }
         if (!isFlushQueued) {
             isFlushQueued = true;
             loop.runFlush(flushTask);
@@ -106,24 +112,38 @@ return output;
 
     private void flush() {
         isFlushQueued = false;
-if (output != null) { writeOutput(output);
-if (buffers.spareOutputs.size() < MAX_SPARE_OUTPUT_COUNT) { buffers.spareOutputs.push(output); }
-output = null; }
+        if (output != null) {
+            writeOutput(output);
+            if (buffers.spareOutputs.size() < MAX_SPARE_OUTPUT_COUNT) {
+                buffers.spareOutputs.push(output);
+            }
+            output = null;
+        }
         if (isClosing) {
             var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 
-    private void writeOutput(ByteWriter frames) { if (isBacklogExcessive()) { isClosing = true; frames.clear(); Sockets.abort(channel); } else if (frames.length() > 0) { writeAndClear(frames); } }
+    private void writeOutput(ByteWriter frames) {
+        if (isBacklogExcessive()) {
+            isClosing = true;
+            frames.clear();
+            Sockets.abort(channel);
+        } else if (frames.length() > 0) {
+            writeAndClear(frames);
+        }
+    }
 
-/** Many stalled clients must not exhaust the socket buffers together, so the limit falls as those fill up. */
-private boolean isBacklogExcessive() {
-long unsentBytes = getUnsentBytes();
-if (unsentBytes == 0) { return false; }
-double usedShare = Sockets.getUsedBufferShare();
-int factor = usedShare < 0.4 ? MAX_OUTPUT_OVERSHOOT_FACTOR : usedShare < 0.7 ? 1 : 0;
-return unsentBytes > (long) factor * settings.maxOutputBytes();
-}
+    /** Many stalled clients must not exhaust the socket buffers together, so the limit falls as those fill up. */
+    private boolean isBacklogExcessive() {
+        long unsentBytes = getUnsentBytes();
+        if (unsentBytes == 0) {
+            return false;
+        }
+        double usedShare = Sockets.getUsedBufferShare();
+        int factor = usedShare < 0.4 ? MAX_OUTPUT_OVERSHOOT_FACTOR : usedShare < 0.7 ? 1 : 0;
+        return unsentBytes > (long) factor * settings.maxOutputBytes();
+    }
 
     @Override
     public void closeAfterFlush() {

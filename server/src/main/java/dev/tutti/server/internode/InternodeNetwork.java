@@ -174,7 +174,9 @@ public final class InternodeNetwork {
         Handshake peer = request.handshake();
         LoopTransport transport = findTransport(peer.target().shard()).orElseThrow();
         Sockets.moveChannel(channel, transport.getLoop(), () -> {
-            sendHandshake(channel, new Handshake(localClusterId, peer.target(), peer.source(), ""));
+            sendHandshake(
+                    channel,
+                    new Handshake(localClusterId, transport.getLocalEndpoint(), /* target= */ peer.source(), ""));
             transport.adoptChannel(channel, request, false, localClusterId);
         });
     }

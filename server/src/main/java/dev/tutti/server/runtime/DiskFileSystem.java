@@ -1,18 +1,16 @@
 package dev.tutti.server.runtime;
 
-import java.nio.file.OpenOption;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-
 
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -54,9 +52,14 @@ public final class DiskFileSystem implements FileSystem {
     }
 
     /** The option is in the module jdk.unsupported, which a runtime image may lack. */
-private static OpenOption findDirectOption() throws ReflectiveOperationException { return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null); }
+    private static OpenOption findDirectOption() throws ReflectiveOperationException {
+        return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                .getField("DIRECT")
+                .get(null);
+    }
 
-@Override public void createDirectories(Path directory) throws IOException {
+    @Override
+    public void createDirectories(Path directory) throws IOException {
         Path parent = directory.toAbsolutePath().getParent();
         if (parent == null || Files.isDirectory(directory)) {
             return;

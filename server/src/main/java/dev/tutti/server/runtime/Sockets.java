@@ -1,7 +1,5 @@
 package dev.tutti.server.runtime;
 
-import io.netty.util.internal.PlatformDependent;
-
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -20,6 +18,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.ResourceLeakDetector;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -98,9 +97,12 @@ public final class Sockets {
     }
 
     /** Returns the part of the JVM's direct memory limit, which defaults to the heap size, that socket buffers take. */
-public static double getUsedBufferShare() { return (double) PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory() / PlatformDependent.maxDirectMemory(); }
+    public static double getUsedBufferShare() {
+        return (double) PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory()
+                / PlatformDependent.maxDirectMemory();
+    }
 
-public static InetSocketAddress createAddress(String ipLiteral, int port) {
+    public static InetSocketAddress createAddress(String ipLiteral, int port) {
         return new InetSocketAddress(InetAddress.ofLiteral(ipLiteral), port);
     }
 

@@ -129,7 +129,9 @@ final class ScratchCluster implements AutoCloseable {
         for (PipelinedClient client : clients) {
             client.close();
         }
-        services.forEach(NodeStack.Services::closeStorage);
+        for (int i = 0; i < services.size(); i++) {
+            stacks.get(i).closeStorage(services.get(i));
+        }
         stacks.forEach(NodeStack::close);
         deleteDirectory();
     }
