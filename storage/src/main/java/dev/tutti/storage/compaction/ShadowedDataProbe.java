@@ -8,7 +8,6 @@ import dev.tutti.storage.file.FilePartition;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.memtable.Memtable;
-import dev.tutti.storage.memtable.MemtablePartition;
 import dev.tutti.storage.rows.RowChunks;
 import java.util.List;
 
@@ -36,9 +35,9 @@ final class ShadowedDataProbe {
     private long findMinInMemtables(PartitionKey key) {
         long minTimestamp = Long.MAX_VALUE;
         for (Memtable memtable : memtables) {
-            MemtablePartition partition = memtable.find(key);
-            if (partition != null) {
-                minTimestamp = Math.min(minTimestamp, findMinInChunks(partition.openSnapshot()));
+            RowChunks snapshot = memtable.openSnapshot(key);
+            if (snapshot != null) {
+                minTimestamp = Math.min(minTimestamp, findMinInChunks(snapshot));
             }
         }
         return minTimestamp;

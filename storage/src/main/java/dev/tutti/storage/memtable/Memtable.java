@@ -4,25 +4,26 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.PartitionIterator;
+import dev.tutti.storage.rows.RowChunks;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Recent writes, merged, in one hash table per range: a resize is short, and a scan sorts only the ranges it needs.
- * Written on the loop; {@link #find} and {@link #scan} may be called from any thread.
+ * Written on the loop; {@link #openSnapshot} and {@link #scan} may be called from any thread.
  */
 public final class Memtable {
     private static final int INITIAL_TABLE_CAPACITY = 16;
-    private static final int PARTITION_OVERHEAD_BYTES = 112;
+    private static final int PARTITION_OVERHEAD_BYTES = 64;
     private static final int LEAVES_PER_BLOCK = 4;
 
     private final AtomicReferenceArray<@Nullable PartitionTable> tablesByRange;
     private final RowTreeEditor editor;
-    private long keyBytes;
+
+    /** The size of each partition's key and first write. */
+    private long insertedBytes;
 
     public Memtable(StorageSettings settings) {
         tablesByRange = new AtomicReferenceArray<>(settings.rangeCount());
@@ -30,46 +31,51 @@ public final class Memtable {
     }
 
     public void apply(Mutation mutation) {
-        if (mutation.rows().length == 0) {
+        PartitionKey key = mutation.key();
+        byte[] rows = mutation.rows();
+        if (rows.length == 0) {
             return;
         }
-        PartitionKey key = mutation.key();
-        int hash = (int) KeyHash.compute(key);
         int range = Tokens.getRange(key.token(), tablesByRange.length());
-        PartitionTable table = tablesByRange.get(range);
-        MemtablePartition partition = table == null ? null : table.find(key, hash);
-        if (partition != null) {
-            partition.merge(mutation.rows(), editor);
+        PartitionTable table = getTable(range);
+        int slot = table == null ? -1 : table.findSlot(key);
+        if (table != null && slot >= 0) {
+            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor));
             return;
         }
         if (table == null || table.isFull()) {
             table = table == null ? new PartitionTable(INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
             tablesByRange.set(range, table);
         }
-        partition = new MemtablePartition(key);
-        partition.merge(mutation.rows(), editor);
-        table.insert(partition, hash);
-        keyBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length;
+        table.insertPartition(key, MemtablePartition.create(key, rows, editor));
+        insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
     }
 
-    public @Nullable MemtablePartition find(PartitionKey key) {
-        PartitionTable table = tablesByRange.get(Tokens.getRange(key.token(), tablesByRange.length()));
-        return table == null ? null : table.find(key, (int) KeyHash.compute(key));
+    /** Returns the partition as it is now, unaffected by later writes; null if it has no rows here. */
+    public @Nullable RowChunks openSnapshot(PartitionKey key) {
+        MemtablePartition partition = findPartition(key);
+        return partition == null ? null : partition.openChunks();
     }
 
-    /** Returns a value that every write to the partition changes. */
-    public int getVersion(PartitionKey key) {
-        MemtablePartition partition = find(key);
-        return partition == null ? 0 : partition.getWriteCount();
+    /** Returns a value that is equal to an earlier one only if the partition was not written in between. */
+    public Object getVersion(PartitionKey key) {
+        MemtablePartition partition = findPartition(key);
+        return partition == null ? this : partition.toStored();
+    }
+
+    private @Nullable MemtablePartition findPartition(PartitionKey key) {
+        PartitionTable table = getTable(Tokens.getRange(key.token(), tablesByRange.length()));
+        int slot = table == null ? -1 : table.findSlot(key);
+        return table == null || slot < 0 ? null : table.getPartition(slot);
     }
 
     /** Returns the estimated heap use. */
     public long getSizeBytes() {
-        return keyBytes + editor.getGrownBytes();
+        return insertedBytes + editor.getGrownBytes();
     }
 
     public boolean isEmpty() {
-        return keyBytes == 0;
+        return insertedBytes == 0;
     }
 
     /** Returns the selected partitions, with atoms of any stamp. Does no work until the first one is requested. */
@@ -77,10 +83,8 @@ public final class Memtable {
         return new MemtableScan(this, selection);
     }
 
-    void forEachInRange(int range, Consumer<MemtablePartition> action) {
-        PartitionTable table = tablesByRange.get(range);
-        if (table != null) {
-            table.forEach(action);
-        }
+    @Nullable
+    PartitionTable getTable(int range) {
+        return tablesByRange.get(range);
     }
 }

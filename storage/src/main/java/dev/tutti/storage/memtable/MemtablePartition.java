@@ -2,55 +2,85 @@ package dev.tutti.storage.memtable;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.RowChunks;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** One partition of a memtable. Written on the loop; readable from any thread. */
-public final class MemtablePartition {
-    // The key is flattened, which saves an object and a cache miss.
-    private final int tableId;
-    private final long token;
-    private final byte[] keyBytes;
+/**
+ * One version of a partition in a memtable. Immutable. While its rows fit one leaf, as most do, the memtable stores
+ * only head, so that the partition costs one cache miss and one object.
+ *
+ * @param head {@code token (8), key length (4), key bytes}, and then the row list if tree is null
+ */
+record MemtablePartition(byte[] head, @Nullable RowTree tree) {
+    private static final int KEY_LENGTH = 8;
+    private static final int KEY = 12;
 
-    /** A row list while the partition fits one leaf, as most do; then a RowTree. Immutable in both cases. */
-    private volatile Object rows;
-
-    /** Confined to the loop. */
-    private int writeCount;
-
-    MemtablePartition(PartitionKey key) {
-        tableId = key.tableId();
-        token = key.token();
-        keyBytes = key.bytes();
-        rows = Bytes.EMPTY;
+    static MemtablePartition create(PartitionKey key, byte[] rows, RowTreeEditor editor) {
+        byte[] keyBytes = key.bytes();
+        boolean isInline = editor.fitsLeaf(rows.length);
+        var head = new byte[KEY + keyBytes.length + (isInline ? rows.length : 0)];
+        Bytes.putLong(head, 0, key.token());
+        Bytes.putInt(head, KEY_LENGTH, keyBytes.length);
+        System.arraycopy(keyBytes, 0, head, KEY, keyBytes.length);
+        System.arraycopy(rows, 0, head, KEY + keyBytes.length, isInline ? rows.length : 0);
+        return new MemtablePartition(head, isInline ? null : editor.createTree(rows));
     }
 
-    boolean hasKey(PartitionKey key) {
-        return token == key.token() && tableId == key.tableId() && Arrays.equals(keyBytes, key.bytes());
+    /** The inverse of {@link #toStored}. */
+    static MemtablePartition fromStored(Object stored) {
+        return stored instanceof byte[] inline ? new MemtablePartition(inline, null) : (MemtablePartition) stored;
     }
 
-    PartitionKey getKey() {
-        return new PartitionKey(tableId, token, keyBytes);
+    Object toStored() {
+        return tree == null ? head : this;
     }
 
-    int getWriteCount() {
-        return writeCount;
+    private int getRowsStart() {
+        return KEY + Bytes.getInt(head, KEY_LENGTH);
     }
 
-    void merge(byte[] update, RowTreeEditor editor) {
-        writeCount++;
-        Object current = rows;
-        if (current instanceof byte[] leaf) {
-            byte[] merged = editor.mergeLeaf(leaf, update, 0, update.length);
-            rows = editor.fitsLeaf(merged) ? merged : editor.createTree(merged);
-        } else {
-            rows = editor.mergeTree((RowTree) current, update);
+    boolean hasKeyBytes(byte[] keyBytes) {
+        return Arrays.equals(head, KEY, getRowsStart(), keyBytes, 0, keyBytes.length);
+    }
+
+    PartitionKey copyKey(int tableId) {
+        return new PartitionKey(tableId, Bytes.getLong(head, 0), Arrays.copyOfRange(head, KEY, getRowsStart()));
+    }
+
+    MemtablePartition merge(byte[] update, RowTreeEditor editor) {
+        if (tree != null) {
+            return new MemtablePartition(head, editor.mergeTree(tree, update));
         }
+        int rowsStart = getRowsStart();
+        byte[] merged = editor.mergeRows(head, rowsStart, update, 0, update.length);
+        if (editor.fitsLeaf(merged.length - rowsStart)) {
+            return new MemtablePartition(merged, null);
+        }
+        byte[] rows = Arrays.copyOfRange(merged, rowsStart, merged.length);
+        return new MemtablePartition(Arrays.copyOf(head, rowsStart), editor.createTree(rows));
     }
 
-    /** Returns the partition as it is now, unaffected by later writes. */
-    public RowChunks openSnapshot() {
-        Object current = rows;
-        return (current instanceof byte[] leaf ? RowTree.ofLeaf(leaf) : (RowTree) current).openChunks();
+    RowChunks openChunks() {
+        return tree == null ? new InlineChunk(head, getRowsStart()) : tree.openChunks();
+    }
+
+    private record InlineChunk(byte[] head, int rowsStart) implements RowChunks {
+        @Override
+        public boolean seekChunk(byte[] rowKey, RowCursor target) {
+            target.reset(head, rowsStart, head.length - rowsStart);
+            return true;
+        }
+
+        @Override
+        public boolean nextChunk(RowCursor target) {
+            return false;
+        }
+
+        @Override
+        public boolean previousChunk(RowCursor target) {
+            return false;
+        }
     }
 }

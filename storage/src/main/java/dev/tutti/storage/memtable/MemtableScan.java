@@ -21,7 +21,7 @@ final class MemtableScan implements PartitionIterator {
     private final KeySelection selection;
     private final RowCursor row = new RowCursor();
 
-    /** For each table, the ranges in which it has selected partitions that are not sorted yet. */
+    /** For each table, the ranges in which it has partitions that are not sorted yet. */
     private @Nullable TreeMap<Integer, BitSet> pendingRanges;
 
     /** In descending order. */
@@ -36,11 +36,13 @@ final class MemtableScan implements PartitionIterator {
 
     @Override
     public @Nullable PartitionKey nextPartition() {
-        if (sortedEntries.isEmpty() && !sortNextRange()) {
-            return null;
+        while (sortedEntries.isEmpty()) {
+            if (!sortNextRange()) {
+                return null;
+            }
         }
         Entry entry = sortedEntries.removeLast();
-        chunks = entry.partition().openSnapshot();
+        chunks = entry.partition().openChunks();
         chunks.seekChunk(Bytes.EMPTY, row);
         return entry.key();
     }
@@ -59,9 +61,9 @@ final class MemtableScan implements PartitionIterator {
         if (ranges.isEmpty()) {
             pendingRanges.pollFirstEntry();
         }
-        memtable.forEachInRange(range, partition -> {
-            PartitionKey key = partition.getKey();
-            if (key.tableId() == tableId && selection.includes(key)) {
+        Objects.requireNonNull(memtable.getTable(range)).forEachPartition(tableId, partition -> {
+            PartitionKey key = partition.copyKey(tableId);
+            if (selection.includes(key)) {
                 sortedEntries.add(new Entry(key, partition));
             }
         });
@@ -71,15 +73,15 @@ final class MemtableScan implements PartitionIterator {
 
     private TreeMap<Integer, BitSet> findOccupiedRanges() {
         var rangesByTable = new TreeMap<Integer, BitSet>();
-        selection.getRanges().stream()
-                .forEach(range -> memtable.forEachInRange(range, partition -> {
-                    PartitionKey key = partition.getKey();
-                    if (selection.includes(key)) {
-                        rangesByTable
-                                .computeIfAbsent(key.tableId(), _ -> new BitSet())
-                                .set(range);
-                    }
-                }));
+        selection.getRanges().stream().forEach(range -> {
+            PartitionTable table = memtable.getTable(range);
+            if (table != null) {
+                table.forEachTableId(tableId -> rangesByTable
+                        .computeIfAbsent(tableId, _ -> new BitSet())
+                        .set(range));
+            }
+        });
+        rangesByTable.keySet().removeIf(tableId -> !selection.includesTable(tableId));
         return rangesByTable;
     }
 

@@ -1,69 +1,107 @@
 package dev.tutti.storage.memtable;
 
 import dev.tutti.core.data.PartitionKey;
-import java.lang.invoke.VarHandle;
+import dev.tutti.storage.rows.KeyHash;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A fixed-size, insert-only hash table with linear probing. The loop inserts; another thread sees at least the entries
- * inserted before its task was submitted.
+ * A fixed-size hash table with linear probing and without removal. The loop writes; another thread sees at least what
+ * was written before its task was submitted.
  */
 final class PartitionTable {
-    private final int[] hashes;
-    private final @Nullable MemtablePartition[] partitions;
+    /** Per slot, the table id in the high half and the key's hash in the low half. */
+    private final long[] tags;
+
+    /** See {@link MemtablePartition#toStored}. Storing a partition publishes its tag. */
+    private final AtomicReferenceArray<@Nullable Object> partitions;
+
     private int size;
 
     /** @param capacity a power of two */
     PartitionTable(int capacity) {
-        hashes = new int[capacity];
-        partitions = new MemtablePartition[capacity];
+        tags = new long[capacity];
+        partitions = new AtomicReferenceArray<>(capacity);
     }
 
-    @Nullable
-    MemtablePartition find(PartitionKey key, int hash) {
-        int mask = hashes.length - 1;
-        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-            MemtablePartition partition = partitions[slot];
-            if (partition == null || (hashes[slot] == hash && partition.hasKey(key))) {
-                return partition;
+    private static long computeTag(PartitionKey key) {
+        return (long) key.tableId() << Integer.SIZE | Integer.toUnsignedLong((int) KeyHash.compute(key));
+    }
+
+    /** Returns the partition's slot, or a negative value. */
+    int findSlot(PartitionKey key) {
+        long tag = computeTag(key);
+        int mask = tags.length - 1;
+        for (int slot = (int) tag & mask; ; slot = (slot + 1) & mask) {
+            Object stored = partitions.getAcquire(slot);
+            if (stored == null) {
+                return -1;
+            }
+            if (tags[slot] == tag && MemtablePartition.fromStored(stored).hasKeyBytes(key.bytes())) {
+                return slot;
             }
         }
     }
 
-    boolean isFull() {
-        return 3 * size >= 2 * hashes.length;
+    MemtablePartition getPartition(int slot) {
+        return MemtablePartition.fromStored(Objects.requireNonNull(partitions.getAcquire(slot)));
     }
 
-    void insert(MemtablePartition partition, int hash) {
-        int mask = hashes.length - 1;
-        int slot = hash & mask;
-        while (partitions[slot] != null) {
+    void replacePartition(int slot, MemtablePartition partition) {
+        partitions.setRelease(slot, partition.toStored());
+    }
+
+    boolean isFull() {
+        return 3 * size >= 2 * tags.length;
+    }
+
+    void insertPartition(PartitionKey key, MemtablePartition partition) {
+        insertStored(computeTag(key), partition.toStored());
+    }
+
+    private void insertStored(long tag, Object stored) {
+        int mask = tags.length - 1;
+        int slot = (int) tag & mask;
+        while (partitions.getPlain(slot) != null) {
             slot = (slot + 1) & mask;
         }
-        hashes[slot] = hash;
-        // Another thread that finds the partition early must see its initialized fields.
-        VarHandle.releaseFence();
-        partitions[slot] = partition;
+        tags[slot] = tag;
+        partitions.setRelease(slot, stored);
         size++;
     }
 
     PartitionTable createLargerCopy() {
-        var copy = new PartitionTable(2 * hashes.length);
-        for (int slot = 0; slot < hashes.length; slot++) {
-            MemtablePartition partition = partitions[slot];
-            if (partition != null) {
-                copy.insert(partition, hashes[slot]);
+        var copy = new PartitionTable(2 * tags.length);
+        for (int slot = 0; slot < tags.length; slot++) {
+            Object stored = partitions.getPlain(slot);
+            if (stored != null) {
+                copy.insertStored(tags[slot], stored);
             }
         }
         return copy;
     }
 
-    void forEach(Consumer<MemtablePartition> action) {
-        for (MemtablePartition partition : partitions) {
-            if (partition != null) {
-                action.accept(partition);
+    /** Passes the table id of every partition, without touching the partitions. */
+    void forEachTableId(IntConsumer action) {
+        for (int slot = 0; slot < tags.length; slot++) {
+            if (partitions.getAcquire(slot) != null) {
+                action.accept(getTableId(slot));
             }
         }
+    }
+
+    void forEachPartition(int tableId, Consumer<MemtablePartition> action) {
+        for (int slot = 0; slot < tags.length; slot++) {
+            if (partitions.getAcquire(slot) != null && getTableId(slot) == tableId) {
+                action.accept(getPartition(slot));
+            }
+        }
+    }
+
+    private int getTableId(int slot) {
+        return (int) (tags[slot] >>> Integer.SIZE);
     }
 }

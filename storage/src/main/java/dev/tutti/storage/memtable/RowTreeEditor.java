@@ -27,19 +27,15 @@ final class RowTreeEditor {
         return grownBytes;
     }
 
-    boolean fitsLeaf(byte[] rows) {
-        return rows.length <= maxLeafBytes;
+    boolean fitsLeaf(int rowsLength) {
+        return rowsLength <= maxLeafBytes;
     }
 
-    /** Returns a copy of leaf merged with rows[start, end). */
-    byte[] mergeLeaf(byte[] leaf, byte[] rows, int start, int end) {
-        if (leaf.length == 0 && end - start == rows.length) {
-            grownBytes += rows.length;
-            return rows;
-        }
-        int growth = splice.prepare(leaf, 0, leaf.length, rows, start, end);
-        var merged = new byte[leaf.length + growth];
-        splice.apply(leaf, merged);
+    /** Returns a copy of array, in which the row list from listStart on is merged with rows[start, end). */
+    byte[] mergeRows(byte[] array, int listStart, byte[] rows, int start, int end) {
+        int growth = splice.prepare(array, listStart, array.length, rows, start, end);
+        var merged = new byte[array.length + growth];
+        splice.apply(array, merged);
         grownBytes += growth;
         return merged;
     }
@@ -60,7 +56,7 @@ final class RowTreeEditor {
     private void mergeNode(RowTree node, byte[] rows, int start, int end, List<RowTree> replacements) {
         RowTree[] children = node.children();
         if (children == null) {
-            splitLeaf(mergeLeaf(node.firstLeaf(), rows, start, end), replacements);
+            splitLeaf(mergeRows(node.firstLeaf(), 0, rows, start, end), replacements);
             return;
         }
         List<RowTree> oldChildren = Arrays.asList(children);
@@ -92,7 +88,7 @@ final class RowTreeEditor {
 
     private void splitLeaf(byte[] rows, List<RowTree> leaves) {
         int start = 0;
-        if (!fitsLeaf(rows)) {
+        if (!fitsLeaf(rows.length)) {
             for (probe.reset(rows); probe.next(); ) {
                 if (probe.rowOffset() - start >= maxLeafBytes / 2) {
                     leaves.add(RowTree.ofLeaf(Arrays.copyOfRange(rows, start, probe.rowOffset())));

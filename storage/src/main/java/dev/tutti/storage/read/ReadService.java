@@ -15,7 +15,6 @@ import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.WouldBlockException;
 import dev.tutti.storage.memtable.Memtable;
-import dev.tutti.storage.memtable.MemtablePartition;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.task.StorageTasks;
 import java.util.ArrayDeque;
@@ -92,9 +91,9 @@ public final class ReadService {
     private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
         var snapshots = new ArrayList<RowChunks>(view.memtables().size());
         for (Memtable memtable : view.memtables()) {
-            MemtablePartition partition = memtable.find(key);
-            if (partition != null) {
-                snapshots.add(partition.openSnapshot());
+            RowChunks snapshot = memtable.openSnapshot(key);
+            if (snapshot != null) {
+                snapshots.add(snapshot);
             }
         }
         return snapshots;
@@ -111,12 +110,12 @@ public final class ReadService {
         pendingDiskReadCount++;
         View view = catalog.pin();
         Memtable activeMemtable = view.memtables().getLast();
-        int version = activeMemtable.getVersion(command.key());
+        Object version = activeMemtable.getVersion(command.key());
         PartitionReader reader =
                 idleDiskReaders.isEmpty() ? new PartitionReader(true, maxCachedPartitionBytes) : idleDiskReaders.pop();
         var read = tasks.runNow(WorkClass.READ, () -> reader.read(command, memtables, view.files(), isKnownWide));
         tasks.getLoop().requireSuccess(read.handle((result, failure) -> {
-            boolean isUnchanged = catalog.isCurrent(view) && activeMemtable.getVersion(command.key()) == version;
+            boolean isUnchanged = catalog.isCurrent(view) && version.equals(activeMemtable.getVersion(command.key()));
             if (failure == null && isUnchanged) {
                 reader.fillCache(cache, command.key());
             }
