@@ -8,9 +8,14 @@ class ConvergenceTest {
     @Test
     void replicaThatMissedWritesConvergesWithoutHintsOrCommands() throws Exception {
         try (var cluster = TestCluster.start("no-hints", 3, Map.of("hints.enabled", "false"), false)) {
-            KeyValueTable table = writeWhileNode3IsDown(cluster);
-            cluster.startNodes(3);
+            KeyValueTable table = writeWhileNode3IsPaused(cluster);
+            cluster.assertConvergence();
 
+            cluster.killNodes(3);
+            table.writeRows(1000, 2000, "third");
+            table.deleteRows(100, 200);
+            cluster.runCommand(1, "verify").assertFailure("Not compared");
+            cluster.startNodes(3);
             cluster.assertConvergence();
 
             cluster.killNodes(1, 2);
@@ -22,9 +27,7 @@ class ConvergenceTest {
     void verifyReportsDifferencesUntilRepairIsRequested() throws Exception {
         var settings = Map.of("hints.enabled", "false", "anti_entropy.enabled", "false");
         try (var cluster = TestCluster.start("manual-repair", 3, settings, false)) {
-            KeyValueTable table = writeWhileNode3IsDown(cluster);
-            cluster.runCommand(1, "verify").assertFailure("Not compared");
-            cluster.startNodes(3);
+            KeyValueTable table = writeWhileNode3IsPaused(cluster);
             cluster.runCommand(1, "verify").assertFailure("Differs");
 
             cluster.runCommand(1, "repair", "--all", "--wait").assertSuccess("Repaired 3 nodes");
@@ -37,12 +40,16 @@ class ConvergenceTest {
         }
     }
 
-    private static KeyValueTable writeWhileNode3IsDown(TestCluster cluster) throws InterruptedException {
+    /** A restart would repair the node at once, whereas after a pause only anti-entropy does. */
+    private static KeyValueTable writeWhileNode3IsPaused(TestCluster cluster) throws Exception {
         var table = new KeyValueTable(cluster);
         table.writeRows(0, 1000, "first");
-        cluster.killNodes(3);
+        cluster.signalNode(3, "STOP");
+        cluster.waitUntilDown(3);
         table.writeRows(500, 1500, "second");
         table.deleteRows(0, 100);
+        cluster.signalNode(3, "CONT");
+        cluster.waitUntilHealthy(3);
         return table;
     }
 }

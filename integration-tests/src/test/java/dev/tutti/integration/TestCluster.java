@@ -113,6 +113,13 @@ final class TestCluster implements AutoCloseable {
         LocalCluster.start(selectNodes(numbers));
     }
 
+    /** Sends a signal such as STOP or CONT. */
+    void signalNode(int number, String signal) throws IOException, InterruptedException {
+        long pid = getNode(number).findProcess().orElseThrow().pid();
+        CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid))
+                .assertSuccess();
+    }
+
     void eraseDisk(int number) throws IOException {
         PathUtils.deleteDirectory(getNode(number).getDataDirectory());
     }

@@ -72,7 +72,7 @@ final class StatusPrinter {
                         formatBytes(move.receivedBytes()),
                         move.remainingSeconds() < 0
                                 ? ""
-                                : ", about " + formatSeconds(move.remainingSeconds()) + " left");
+                                : ", about " + formatSeconds((double) move.remainingSeconds()) + " left");
     }
 
     private static void printRacks(ClusterStatus status, PrintWriter output) {

@@ -1,5 +1,7 @@
 package dev.tutti.cli.support;
 
+import java.io.Console;
+import java.util.Optional;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -14,8 +16,7 @@ public final class ProgressBars {
     private ProgressBars() {}
 
     public static boolean isTerminal() {
-        var console = System.console();
-        return console != null && console.isTerminal();
+        return Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent();
     }
 
     /** Returns a builder for a bar without a known total. */
