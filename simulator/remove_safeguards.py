@@ -42,11 +42,11 @@ def apply_edits(safeguard):
     return sources
 
 
-def find_first_failure(safeguard, libraries, arguments):
+def find_first_failure(sources, libraries, arguments):
     """Returns the lowest failing seed and the kind of its failure, or None if all seeds pass."""
     with tempfile.TemporaryDirectory() as directory:
         source_files = []
-        for path, text in apply_edits(safeguard).items():
+        for path, text in sources.items():
             source_files.append(Path(directory, path.name))
             source_files[-1].write_text(text)
         compiler = Path(os.environ["JAVA_HOME"], "bin", "javac")
@@ -61,19 +61,17 @@ def find_first_failure(safeguard, libraries, arguments):
         )
     failures = [(int(seed), kind) for seed, kind in FAILURE_LINE.findall(sweep.stdout)]
     if sweep.returncode != 0 and not failures:
-        sys.exit(f"{safeguard['name']}: the simulator exited with {sweep.returncode}")
+        sys.exit(f"the simulator exited with {sweep.returncode}")
     return min(failures, default=None)
 
 
 def main():
     arguments = parse_arguments()
-    safeguards = [
-        safeguard
+    sources_by_name = {
+        safeguard["name"]: apply_edits(safeguard)
         for safeguard in tomllib.loads((ROOT / "simulator" / "safeguards.toml").read_text())["safeguard"]
         if not arguments.names or any(name in safeguard["name"] for name in arguments.names)
-    ]
-    for safeguard in safeguards:
-        apply_edits(safeguard)
+    }
     if arguments.check:
         return 0
     if "JAVA_HOME" not in os.environ:
@@ -83,11 +81,11 @@ def main():
         build = ["mvn", "-q", "-B", "-pl", "simulator", "-am", "-DskipTests", "package"]
         subprocess.run([*build, f"-Dtutti.simulatorDirectory={libraries}"], cwd=ROOT, stdout=sys.stderr, check=True)
         print("| safeguard removed | seeds to catch | failure |\n|---|---|---|")
-        for safeguard in safeguards:
-            failure = find_first_failure(safeguard, libraries, arguments)
+        for name, sources in sources_by_name.items():
+            failure = find_first_failure(sources, libraries, arguments)
             missed_count += failure is None
             outcome = f"{failure[0] + 1} | {failure[1]}" if failure else f"over {arguments.seed_count} | not caught"
-            print(f"| {safeguard['name']} | {outcome} |", flush=True)
+            print(f"| {name} | {outcome} |", flush=True)
     return 1 if missed_count else 0
 
 

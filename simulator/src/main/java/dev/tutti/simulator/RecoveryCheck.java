@@ -36,6 +36,14 @@ final class RecoveryCheck {
         this.workload = workload;
     }
 
+    /** Checks the one invariant that needs no recovery, unless a scan meets a damaged file. */
+    void checkWatermarks() {
+        var _ = inspectReplicas(inspector -> {
+            inspector.requireSoundWatermarks();
+            return Optional.empty();
+        });
+    }
+
     /** Requires identical copies as soon as the watermarks say so, before any read could repair them. */
     void requireConvergence() {
         LOGGER.info("waiting for convergence");

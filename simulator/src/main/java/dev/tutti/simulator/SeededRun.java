@@ -16,6 +16,7 @@ import org.slf4j.event.Level;
 /** Runs a random cluster under a random workload and random faults, heals it, and checks every promise. */
 public final class SeededRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeededRun.class);
+    private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
 
     /**
      * @param failure the broken promise or the unexpected exception; null if the run passed
@@ -58,16 +59,26 @@ public final class SeededRun {
         LOGGER.info("{}", cluster.getLayout());
         cluster.form();
 
-        var workload = new Workload(cluster, random.nextInt(2, 25), Duration.ofMillis(random.nextInt(25, 150)));
+        var workload = new Workload(
+                cluster,
+                random.nextInt(2, random.nextInt(4) == 0 ? 100 : 20),
+                Duration.ofMillis(random.nextInt(25, 150)));
         workload.start();
+        var recovery = new RecoveryCheck(cluster, workload);
         var faults = new FaultSchedule(cluster);
-        simulation.runFor(Duration.ofMillis(random.nextInt(3_000, 15_000)));
+        // A scan finds damage early, so half of the runs go without.
+        boolean inspectsReplicas = random.nextBoolean();
+        for (int stepCount = random.nextInt(6, 30); stepCount > 0; stepCount--) {
+            simulation.runFor(INSPECTION_INTERVAL);
+            if (inspectsReplicas) {
+                recovery.checkWatermarks();
+            }
+        }
         LOGGER.info("healing");
         faults.heal();
         simulation.runFor(Duration.ofMillis(random.nextInt(1_500)));
         workload.stop();
 
-        var recovery = new RecoveryCheck(cluster, workload);
         recovery.requireConvergence();
         recovery.readAllPartitions();
         history.check();

@@ -20,7 +20,7 @@ public final class SimulatedNetwork {
     private static final long MAX_LATENCY_NANOS = 500_000;
 
     public record Message(Endpoint sender, Endpoint target, MessageType type, byte[] payload) {
-        boolean isLocal() {
+        public boolean isLocal() {
             return sender.address().equals(target.address());
         }
     }

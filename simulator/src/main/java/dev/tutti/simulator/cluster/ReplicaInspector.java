@@ -3,16 +3,24 @@ package dev.tutti.simulator.cluster;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +29,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** A snapshot of what every node's storage holds for the live tables, taken past the request path. */
+/** A snapshot of what the storage of each node at the latest epoch holds, taken past the request path. */
 public final class ReplicaInspector {
     private final ClusterMetadata metadata;
+    private final List<SimulatedNode> nodes;
     private final long nowSeconds;
     private final Map<PartitionKey, Map<Integer, byte[]>> rowsByKeyAndNodeId = new TreeMap<>();
 
@@ -36,7 +45,8 @@ public final class ReplicaInspector {
         List<Integer> tableIds =
                 metadata.getTables().stream().map(TableMetadata::id).toList();
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null);
-        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isServing)) {
+        nodes = cluster.listNodes(this::isUpToDate);
+        for (SimulatedNode node : nodes) {
             for (int shard = 0; shard < node.getShardCount(); shard++) {
                 try (PartitionScanner scanner =
                         node.getDataNode().getShard(shard).storage().openScanner(request)) {
@@ -44,6 +54,10 @@ public final class ReplicaInspector {
                 }
             }
         }
+    }
+
+    private boolean isUpToDate(SimulatedNode node) {
+        return node.isServing() && node.getMetadata().getEpoch() == metadata.getEpoch() && node.findMember() != null;
     }
 
     private void addPartitions(int nodeId, PartitionScanner scanner) throws StorageException {
@@ -62,8 +76,55 @@ public final class ReplicaInspector {
 
     /** Returns what a client would see of the partition on one node alone. */
     public List<Atom> getLiveAtoms(PartitionKey key, int nodeId) {
-        byte[] rows = rowsByKeyAndNodeId.getOrDefault(key, Map.of()).get(nodeId);
-        return rows == null ? List.of() : RowCodec.decodeLiveAtoms(rows, nowSeconds);
+        return RowCodec.decodeLiveAtoms(getRows(key, nodeId), nowSeconds);
+    }
+
+    private byte[] getRows(PartitionKey key, int nodeId) {
+        return rowsByKeyAndNodeId.getOrDefault(key, Map.of()).getOrDefault(nodeId, Bytes.EMPTY);
+    }
+
+    /**
+     * Throws {@link AssertionError} if a replica that answers reads lacks the effect of an atom that another one holds
+     * at or below its range watermark. This holds at every moment, under faults too.
+     */
+    public void requireSoundWatermarks() {
+        for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
+            int keyspaceId = getTable(key).keyspaceId();
+            int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+            var watermarksByNodeId = new TreeMap<Integer, Long>();
+            for (SimulatedNode node : nodes) {
+                Convergence convergence = node.getDataNode()
+                        .getShard(range % node.getShardCount())
+                        .convergence();
+                if (getReplicas(key).isCurrent(node.getNodeId())
+                        && convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
+                    watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));
+                }
+            }
+            watermarksByNodeId.forEach((sourceId, watermark) ->
+                    watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId)));
+        }
+    }
+
+    private void requireRepaired(PartitionKey key, int sourceId, long watermark, int nodeId) {
+        byte[] rows = getRows(key, nodeId);
+        if (Arrays.equals(rows, getRows(key, sourceId))) {
+            return;
+        }
+        var repairedRows = new RowListWriter();
+        for (RowCursor row = new RowCursor().reset(getRows(key, sourceId)); row.next(); ) {
+            repairedRows.copyRow(row, atom -> atom.stamp() <= watermark);
+        }
+        byte[] merged =
+                new RowMerger().mergeRowLists(rows, repairedRows.output().toByteArray());
+        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
+        List<Atom> expected = RowCodec.decodeLiveAtoms(
+                new ReadResultBuilder().build(command, merged).rows(), nowSeconds);
+        if (!expected.equals(getLiveAtoms(key, nodeId))) {
+            throw new AssertionError(
+                    "a copy is incomplete below the watermark: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"
+                            .formatted(key, nodeId, getLiveAtoms(key, nodeId), sourceId, watermark, expected));
+        }
     }
 
     /** Throws {@link AssertionError} unless the replicas of each partition have the same live atoms. */

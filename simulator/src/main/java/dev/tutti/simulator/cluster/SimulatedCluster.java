@@ -126,6 +126,13 @@ public final class SimulatedCluster {
         return candidates.isEmpty() ? Optional.empty() : Optional.of(candidates.get(random.nextInt(candidates.size())));
     }
 
+    /** Returns the addresses of a random subset of the nodes, which includes each with the given probability. */
+    public List<String> drawAddresses(double probability) {
+        return listNodes(_ -> random.nextDouble() < probability).stream()
+                .map(SimulatedNode::getAddress)
+                .toList();
+    }
+
     /** Returns the highest epoch that any serving node has published. */
     public ClusterMetadata getLatestMetadata() {
         return Objects.requireNonNull(latestMetadata, "the cluster has not been founded");

@@ -45,6 +45,8 @@ public final class FaultSchedule {
                 : new OperatorActions(cluster, 1, 1);
         enabledFaults.add(operator::compactNode);
         enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
+        var selective = new SelectiveNetworkFaults(cluster, timer);
+        enableSome(selective::dropTraffic, selective::dropTraffic, selective::delayTraffic, selective::delayTraffic);
         enableSome(faults::killNode, faults::cutNodePower, faults::cutPowerDuringDiskTask);
         enableSome(faults::cutRackPower, faults::cutAllPower);
         enableSome(faults::slowDisk, faults::fillDisk, faults::failSync, faults::skewClock);

@@ -19,6 +19,7 @@ final class TransientFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransientFaults.class);
     private static final double MIN_CLOCK_JUMP_MICROS = 1e6;
     private static final double MAX_CLOCK_JUMP_MICROS = 10 * 365 * 86_400e6;
+    private static final double SIDE_PROBABILITY = 0.4;
     private static final int MAX_DISK_OPERATIONS_BEFORE_CRASH = 40;
 
     private final SimulatedCluster cluster;
@@ -52,7 +53,7 @@ final class TransientFaults {
     }
 
     void partitionNetwork() {
-        List<String> firstSide = drawAddresses();
+        List<String> firstSide = cluster.drawAddresses(SIDE_PROBABILITY);
         List<String> secondSide = cluster.listNodes(node -> !firstSide.contains(node.getAddress())).stream()
                 .map(SimulatedNode::getAddress)
                 .toList();
@@ -62,8 +63,8 @@ final class TransientFaults {
     }
 
     void blockLinksOneWay() {
-        List<String> senders = drawAddresses();
-        List<String> targets = drawAddresses();
+        List<String> senders = cluster.drawAddresses(SIDE_PROBABILITY);
+        List<String> targets = cluster.drawAddresses(SIDE_PROBABILITY);
         LOGGER.info("blocking messages from {} to {}", senders, targets);
         senders.forEach(sender -> targets.forEach(target -> network.block(sender, target)));
         timer.runLater(this::healLinks);
@@ -72,12 +73,6 @@ final class TransientFaults {
     private void healLinks() {
         LOGGER.info("healing all links");
         network.heal();
-    }
-
-    private List<String> drawAddresses() {
-        return cluster.listNodes(_ -> random.nextInt(5) < 2).stream()
-                .map(SimulatedNode::getAddress)
-                .toList();
     }
 
     void pauseNode() {

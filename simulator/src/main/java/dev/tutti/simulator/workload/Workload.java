@@ -37,6 +37,7 @@ public final class Workload {
     private final int keyCount;
     private final long meanBurstIntervalNanos;
     private final double quorumProbability;
+    private final double writeProbability;
     private boolean isRunning;
     private int pendingCount;
 
@@ -46,6 +47,7 @@ public final class Workload {
         meanBurstIntervalNanos = meanBurstInterval.toNanos();
         random = cluster.getSimulation().createRandom();
         mutations = new MutationGenerator(random, cluster.getLayout().graceSeconds());
+        writeProbability = random.nextDouble(0.25, 0.9);
         quorumProbability = random.nextBoolean() ? 0.9 : random.nextDouble();
     }
 
@@ -120,13 +122,13 @@ public final class Workload {
                 ? ConsistencyLevel.QUORUM
                 : levels[random.nextInt(levels.length)];
         int kind = random.nextInt(100);
-        if (kind < 50) {
+        if (random.nextDouble() < writeProbability) {
             return client.write(key, consistency, mutations::generateAtoms);
         }
-        if (kind < 75) {
+        if (kind < 50) {
             return client.read(key, consistency);
         }
-        if (kind < 99) {
+        if (kind < 98) {
             return client.read(key, consistency, drawSlices(), random.nextBoolean(), random.nextInt(1, 4));
         }
         return client.listPartitions(key.tableId(), consistency, random.nextInt(1, 9), listKeys(key.tableId()));
