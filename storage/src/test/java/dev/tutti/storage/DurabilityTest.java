@@ -116,4 +116,22 @@ class DurabilityTest {
         assertThat(statistics.logBytes()).isLessThan(512 << 10);
         assertThat(statistics.fileCount()).isLessThan(16);
     }
+
+    @Test
+    void keepsWriteThatFollowsRestartAfterFailedSync() {
+        fixture.engine.setFailureListener(_ -> {});
+        fixture.write(createInsert(KEY, 0, 1));
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+        fixture.disk.failNextSync();
+        assertThatThrownBy(() -> fixture.write(createInsert(KEY, 1, 2))).hasCauseInstanceOf(IOException.class);
+        fixture.machine.killProcess();
+        fixture.await(fixture.openEngine());
+        fixture.write(createInsert(KEY, 2, 3));
+        List<Long> expected = fixture.readTimestamps(KEY);
+
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.readTimestamps(KEY)).isEqualTo(expected).contains(1L, 3L);
+    }
 }

@@ -10,6 +10,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.simulation.ImmediateBackgroundScheduler;
 import dev.tutti.core.simulation.SimulatedDisk;
@@ -26,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /** An engine on a simulated machine, with operations that run the simulation until they complete. */
@@ -39,6 +41,9 @@ final class EngineFixture {
     final SimulatedDisk disk;
     RetentionPolicy policy = RetentionPolicy.RETAIN_ALL;
     StorageEngine engine;
+
+    /** Compaction slices wait for this. */
+    CompletableFuture<Void> compactionGate = CompletableFuture.completedFuture(null);
 
     private final StorageSettings settings;
 
@@ -64,13 +69,29 @@ final class EngineFixture {
     CompletableFuture<StorageEngine> openEngine() {
         SimulatedProcess process = machine.startProcess();
         EventLoop loop = process.getLoop(0);
-        return LsmEngine.open(
-                        DIRECTORY, loop, process.getFileSystem(), new ImmediateBackgroundScheduler(loop), settings)
+        return LsmEngine.open(DIRECTORY, loop, process.getFileSystem(), createScheduler(loop), settings)
                 .thenApply(opened -> {
                     opened.setRetentionPolicySource(() -> policy);
                     engine = opened;
                     return opened;
                 });
+    }
+
+    private BackgroundScheduler createScheduler(EventLoop loop) {
+        var scheduler = new ImmediateBackgroundScheduler(loop);
+        return new BackgroundScheduler() {
+            @Override
+            public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
+                return kind == JobKind.COMPACTION
+                        ? compactionGate.thenCompose(_ -> scheduler.runBlocking(kind, slice))
+                        : scheduler.runBlocking(kind, slice);
+            }
+
+            @Override
+            public <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice) {
+                return scheduler.runOnLoop(kind, slice);
+            }
+        };
     }
 
     void restartAfterPowerLoss() {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,5 +123,24 @@ class ScanTest {
         fixture.restartAfterPowerLoss();
 
         assertThat(fixture.readTimestamps(KEY)).containsExactly(2L);
+    }
+
+    @Test
+    void delaysIngestsWhileCompactionIsBehind() {
+        var isCompactionResumed = new CompletableFuture<Void>();
+        fixture.compactionGate = isCompactionResumed;
+        CompletableFuture<Void> commit;
+        int fileCount = 0;
+        do {
+            commit = fixture.stage(List.of(createInsert(KEY, fileCount++, 1))).commit();
+            fixture.simulation.runFor(Duration.ofSeconds(1));
+        } while (commit.isDone() && fileCount < 64);
+        assertThat(commit).isNotDone();
+        fixture.write(createInsert(KEY, fileCount, 1));
+
+        isCompactionResumed.complete(null);
+        fixture.await(commit);
+
+        assertThat(fixture.readTimestamps(KEY)).hasSize(fileCount + 1);
     }
 }

@@ -10,9 +10,11 @@ import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -36,6 +38,9 @@ public final class CompactionPlanner {
     /** Any garbage counts as this share, so that all of it goes in the end. */
     private static final double MIN_GARBAGE_SHARE = 0.002;
 
+    /** Transfers wait at this many files, well before live writes are refused. */
+    private static final int MAX_FILE_COUNT_FOR_INGEST = 32;
+
     private static final int GARBAGE_CHECK_PERIOD_TICKS = 4;
     private static final int FAILURE_BACKOFF_TICKS = 8;
     private static final int SMALL_FILES_PER_MEMTABLE = 8;
@@ -47,6 +52,7 @@ public final class CompactionPlanner {
     private final long minFileBytes;
     private final Set<Long> busyFileIds = new HashSet<>();
     private final List<CompletableFuture<Void>> fullCompactionRequests = new ArrayList<>();
+    private final Queue<CompletableFuture<Void>> ingestWaiters = new ArrayDeque<>();
     private Supplier<RetentionPolicy> policySource = () -> RetentionPolicy.RETAIN_ALL;
     private int runningCount;
     private long usableBytes = Long.MAX_VALUE;
@@ -82,6 +88,14 @@ public final class CompactionPlanner {
         return request;
     }
 
+    /** Completes once the file count is low, or no running compaction can lower it. */
+    public CompletableFuture<Void> awaitIngestCapacity() {
+        var waiter = new CompletableFuture<Void>();
+        ingestWaiters.add(waiter);
+        startDueCompactions();
+        return waiter;
+    }
+
     /** Call this once per maintenance interval. */
     public void onTick(long newUsableBytes) {
         usableBytes = newUsableBytes;
@@ -94,6 +108,13 @@ public final class CompactionPlanner {
 
     /** Call this when files were added. */
     public void startDueCompactions() {
+        startCompactions();
+        while (!ingestWaiters.isEmpty() && (runningCount == 0 || listFiles().size() < MAX_FILE_COUNT_FOR_INGEST)) {
+            ingestWaiters.remove().complete(null);
+        }
+    }
+
+    private void startCompactions() {
         if (!fullCompactionRequests.isEmpty()) {
             if (runningCount == 0) {
                 startFullCompaction();

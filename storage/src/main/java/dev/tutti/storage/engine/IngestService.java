@@ -29,26 +29,26 @@ final class IngestService {
     private final FileStore store;
     private final PartitionCache cache;
     private final int rangeCount;
-    private final Supplier<CompletableFuture<Void>> discardBarrier;
+    private final Supplier<CompletableFuture<Void>> commitBarrier;
     private final Runnable commitListener;
     private final List<StagedFile> openIngests = new ArrayList<>();
     private long ingestedBytes;
 
-    /** @param discardBarrier completes once earlier discards, which must not hide a later ingest, are in effect */
+    /** @param commitBarrier completes once a commit may proceed */
     IngestService(
             StorageTasks tasks,
             Catalog catalog,
             FileStore store,
             PartitionCache cache,
             int rangeCount,
-            Supplier<CompletableFuture<Void>> discardBarrier,
+            Supplier<CompletableFuture<Void>> commitBarrier,
             Runnable commitListener) {
         this.tasks = tasks;
         this.catalog = catalog;
         this.store = store;
         this.cache = cache;
         this.rangeCount = rangeCount;
-        this.discardBarrier = discardBarrier;
+        this.commitBarrier = commitBarrier;
         this.commitListener = commitListener;
     }
 
@@ -123,7 +123,7 @@ final class IngestService {
                 return CompletableFuture.failedFuture(new IOException("the ingest has ended or failed"));
             }
             isEnded = true;
-            return discardBarrier
+            return commitBarrier
                     .get()
                     .thenCompose(_ -> tasks.runPaced(
                             JobKind.FLUSH,

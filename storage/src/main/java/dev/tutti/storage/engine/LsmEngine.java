@@ -96,7 +96,7 @@ public final class LsmEngine implements StorageEngine {
                 tasks, manifestFile.fileSystem(), catalog, reads.getCache(), settings, recovered, this::onFilesAdded);
         log = writes.getLog();
         ingests = new IngestService(
-                tasks, catalog, store, reads.getCache(), rangeCount, writes::awaitDiscards, this::onFilesAdded);
+                tasks, catalog, store, reads.getCache(), rangeCount, this::awaitIngestTurn, this::onFilesAdded);
         compactor = new Compactor(tasks, catalog, damage, store, settings, ingests::getStagedRanges);
         planner = new CompactionPlanner(tasks, catalog, compactor, settings, log::awaitDurable);
         runMaintenance();
@@ -127,6 +127,11 @@ public final class LsmEngine implements StorageEngine {
                     planner.onTick(usableBytes);
                     tasks.getLoop().schedule(settings.maintenanceIntervalNanos(), this::runMaintenance);
                 }));
+    }
+
+    /** An earlier discard must not hide the ingest, and transfers must not outrun compaction. */
+    private CompletableFuture<Void> awaitIngestTurn() {
+        return writes.awaitDiscards().thenCompose(_ -> planner.awaitIngestCapacity());
     }
 
     private void onFilesAdded() {
