@@ -26,6 +26,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Mutates valid frames and statements. Each must get a well-formed answer other than ServerError, and leave nothing in
@@ -85,6 +87,18 @@ class FuzzTest {
             if (node.cluster.getMetadata().getTable("ks", "t") == null) {
                 client.run(STATEMENTS.get(1), CREATE_TABLE);
             }
+        }
+    }
+
+    /** Each text would take hours if lexing, parsing or compiling it were quadratic. */
+    @ParameterizedTest
+    @ValueSource(strings = {"/* ", "1", "p1", "1h", "''", "$", "(", "a<", "k,", "-", "-p1", "k = 1 AND "})
+    void answersLongRepetitions(String fragment) {
+        TestClient client = node.connect();
+        client.run(CREATE_TABLE);
+
+        for (String prefix : List.of("SELECT ", "DELETE FROM t WHERE ")) {
+            assertThat(client.getError(prefix + fragment.repeat(1_000_000))).matches("(?s)(SYNTAX_ERROR|INVALID).*");
         }
     }
 

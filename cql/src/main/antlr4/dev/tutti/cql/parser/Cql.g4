@@ -250,6 +250,8 @@ GREATER_THAN: '>';
 WHITESPACE: [ \t\r\n]+ -> skip;
 LINE_COMMENT: ('--' | '//') ~[\r\n]* -> skip;
 BLOCK_COMMENT: '/*' .*? '*/' -> skip;
+// No rule accepts this token. Without it the lexer would scan to the end of the text again from every '/*'.
+UNTERMINATED_COMMENT: '/*' (~'*' | '*'+ ~[*/])* '*'* EOF;
 
 fragment DIGIT: [0-9];
 fragment HEX_DIGIT: [0-9a-f];

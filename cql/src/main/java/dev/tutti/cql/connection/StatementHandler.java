@@ -2,7 +2,9 @@ package dev.tutti.cql.connection;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
@@ -13,18 +15,17 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
-import dev.tutti.cql.statement.BoundStatement;
 import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.write.BatchPlan;
-import dev.tutti.cql.write.ModificationPlan;
-import dev.tutti.cql.write.WriteExecution;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatementHandler {
     private static final int MAX_UNPREPARED_ID_COUNT = 1_000;
+
+    /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
+    private static final int MAX_INLINE_TEXT_LENGTH = 4_096;
+
     private static final int LOGGED_BATCH = 0;
     private static final int UNLOGGED_BATCH = 1;
     private static final int COUNTER_BATCH = 2;
@@ -89,9 +94,23 @@ final class StatementHandler {
         String text = Wire.readLongString(body);
         QueryOptions options = QueryOptions.read(body);
         request.setOptions(options, true);
-        BoundStatement bound =
-                statements.bindSimple(text, session.getKeyspaceName(), options.values(), options.valueNames());
-        execute(request, bound.plan(), bound.values());
+        String keyspaceName = session.getKeyspaceName();
+        compile(
+                request,
+                text.length(),
+                () -> statements.bindSimple(text, keyspaceName, options.values(), options.valueNames()),
+                bound -> execute(request, bound.plan(), bound.values()));
+    }
+
+    /** Runs a compilation, off the loop if its text is long, and then the continuation on the loop. */
+    private static <T> void compile(
+            Request request, long textLength, Supplier<T> compilation, Consumer<T> continuation) {
+        if (textLength <= MAX_INLINE_TEXT_LENGTH) {
+            continuation.accept(compilation.get());
+        } else {
+            request.continueAfter(
+                    request.getShard().getLoop().submitBlocking(WorkClass.BACKGROUND, compilation::get), continuation);
+        }
     }
 
     private void execute(Request request, Plan plan, byte[] @Nullable [] values) {
@@ -108,10 +127,13 @@ final class StatementHandler {
     }
 
     private void handlePrepare(Request request, ByteReader body) {
-        CompiledStatement statement = statements.prepare(Wire.readLongString(body), session.getKeyspaceName());
-        StatementId id = unpreparedIds.getOrDefault(statement.id().key(), statement.id());
-        statement.writePrepared(request.beginResult(ResultKind.PREPARED), id);
-        request.complete();
+        String text = Wire.readLongString(body);
+        String keyspaceName = session.getKeyspaceName();
+        compile(request, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
+            StatementId id = unpreparedIds.getOrDefault(statement.id().key(), statement.id());
+            statement.writePrepared(request.beginResult(ResultKind.PREPARED), id);
+            request.complete();
+        });
     }
 
     private CompiledStatement requirePrepared(StatementId id) {
@@ -138,35 +160,35 @@ final class StatementHandler {
         };
         int entryCount = body.readUnsignedShort();
         BatchPlan.checkStatementCount(entryCount);
-        var entries = new ArrayList<BoundStatement>();
+        var entries = new ArrayList<BatchEntry>();
+        long textLength = 0;
         while (entries.size() < entryCount) {
             entries.add(readBatchEntry(body));
+            textLength += entries.getLast().textLength();
         }
         request.setOptions(QueryOptions.read(body), false);
-        var write = new WriteExecution(request, writeType);
-        long timestamp = write.getDefaultTimestamp();
-        for (BoundStatement entry : entries) {
-            if (!(entry.plan() instanceof ModificationPlan modification)) {
-                throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
-            }
-            request.setValues(entry.values());
-            modification.addMutations(request, timestamp, write);
-        }
-        write.start();
+        compile(
+                request,
+                textLength,
+                () -> entries.stream().map(entry -> entry.binder().get()).toList(),
+                bound -> BatchPlan.executeAll(request, writeType, bound));
     }
 
-    private BoundStatement readBatchEntry(ByteReader body) {
+    /** A statement of a BATCH request; binder may run on any thread, and textLength is 0 if it is prepared. */
+    private record BatchEntry(int textLength, Supplier<BoundStatement> binder) {}
+
+    private BatchEntry readBatchEntry(ByteReader body) {
         return switch (body.readUnsignedByte()) {
-            case TEXT_ENTRY ->
-                statements.bindSimple(
-                        Wire.readLongString(body),
-                        session.getKeyspaceName(),
-                        QueryOptions.readValues(body, null),
-                        List.of());
+            case TEXT_ENTRY -> {
+                String text = Wire.readLongString(body);
+                String keyspaceName = session.getKeyspaceName();
+                byte[] @Nullable [] values = QueryOptions.readValues(body, null);
+                yield new BatchEntry(text.length(), () -> statements.bindSimple(text, keyspaceName, values, List.of()));
+            }
             case PREPARED_ENTRY -> {
                 CompiledStatement statement = requirePrepared(StatementId.read(body));
-                yield new BoundStatement(
-                        statement.plan(), statement.bind(QueryOptions.readValues(body, null), List.of()));
+                byte[] @Nullable [] values = statement.bind(QueryOptions.readValues(body, null), List.of());
+                yield new BatchEntry(0, () -> new BoundStatement(statement.plan(), values));
             }
             default -> throw CqlException.protocol("Unknown kind of batch entry");
         };

@@ -1,5 +1,6 @@
 package dev.tutti.cql.parser;
 
+import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.types.Literal;
 import dev.tutti.cql.types.Literal.Kind;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ public record StatementTemplate(String text, List<Literal> literals) {
         int copiedLength = 0;
         for (int start = 0, end; start < statement.length(); start = end) {
             end = findTokenEnd(statement, start);
-            if (end < 0) {
+            if (end < 0 || literals.size() > Wire.MAX_SHORT_LENGTH) {
                 return null;
             }
             Kind kind = classifyToken(statement, start, end);

@@ -3,6 +3,7 @@ package dev.tutti.cql.statement;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.ResultMetadata;
 import dev.tutti.cql.parser.StatementTemplate;

@@ -1,6 +1,7 @@
 package dev.tutti.cql.write;
 
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
@@ -55,6 +56,20 @@ public final class BatchPlan implements Plan {
         }
         var writeType = batch.UNLOGGED() == null ? Failures.WriteType.BATCH : Failures.WriteType.UNLOGGED_BATCH;
         return new BatchPlan(writeType, attributes, statements);
+    }
+
+    /** Executes the statements of a BATCH request, each of which has its own values. */
+    public static void executeAll(Request request, Failures.WriteType writeType, List<BoundStatement> entries) {
+        var write = new WriteExecution(request, writeType);
+        long timestamp = write.getDefaultTimestamp();
+        for (BoundStatement entry : entries) {
+            if (!(entry.plan() instanceof ModificationPlan modification)) {
+                throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
+            }
+            request.setValues(entry.values());
+            modification.addMutations(request, timestamp, write);
+        }
+        write.start();
     }
 
     @Override

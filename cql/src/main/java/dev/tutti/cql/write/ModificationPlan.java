@@ -116,7 +116,7 @@ public final class ModificationPlan implements Plan {
     }
 
     /** Evaluates the statement with the request's current values, and adds what it writes to write. */
-    public void addMutations(Request request, long defaultTimestamp, WriteExecution write) {
+    void addMutations(Request request, long defaultTimestamp, WriteExecution write) {
         request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
         var cells = new CellOperation.CellWriter(

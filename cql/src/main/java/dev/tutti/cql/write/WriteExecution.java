@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Collects the rows that one request writes, sends them as one mutation per partition, and answers the request. Once
  * any mutation may have been applied, every failure is reported as an unknown outcome. Confined to the shard's loop.
  */
-public final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
+final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private static final int MAX_IN_FLIGHT_MUTATION_COUNT = 256;
 
     /** Bounds the work of statements whose IN relations multiply. */
@@ -41,14 +41,14 @@ public final class WriteExecution implements RequestCallback<WriteAcknowledgemen
     private boolean mayBeApplied;
     private @Nullable RequestFailure failure;
 
-    public WriteExecution(Request request, Failures.WriteType writeType) {
+    WriteExecution(Request request, Failures.WriteType writeType) {
         this.request = request;
         this.writeType = writeType;
         consistency = request.getConsistency();
     }
 
     /** Returns the timestamp for statements without USING TIMESTAMP. Call once, so that a batch shares it. */
-    public long getDefaultTimestamp() {
+    long getDefaultTimestamp() {
         long timestamp = request.getOptions().timestampMicros();
         return timestamp == QueryOptions.NO_TIMESTAMP
                 ? request.getShard().getDataService().generateTimestamp()
@@ -71,7 +71,7 @@ public final class WriteExecution implements RequestCallback<WriteAcknowledgemen
     }
 
     /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
-    public void start() {
+    void start() {
         if (mutations.size() > 1) {
             mergeByPartition();
             request.reserveBytes((int) byteCount);

@@ -1,6 +1,5 @@
-package dev.tutti.cql.statement;
+package dev.tutti.cql.execution;
 
-import dev.tutti.cql.execution.Plan;
 import org.jspecify.annotations.Nullable;
 
 /** A plan with the values of its variables. */
