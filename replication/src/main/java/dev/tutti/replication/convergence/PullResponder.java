@@ -84,6 +84,9 @@ final class PullResponder {
                 throw new TransferException(
                         "range=" + scope.ranges()[index] + " cannot be pulled at version=" + request.versions()[index]);
             }
+            if (scope.purpose() == Purpose.READ_REPAIR && link.replica.getReadReadiness() == ReadReadiness.NOT_READY) {
+                throw new TransferException("range=" + scope.ranges()[index] + " may have lost what a read saw in it");
+            }
             links.add(link);
         }
         return links;

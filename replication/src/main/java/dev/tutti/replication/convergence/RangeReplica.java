@@ -137,10 +137,7 @@ final class RangeReplica {
     ReadReadiness getReadReadiness() {
         return switch (phase) {
             case WHOLE -> confirmation;
-            case FILLING ->
-                step == Step.DISCARD && minStoredStamp == Long.MIN_VALUE
-                        ? ReadReadiness.NOT_READY
-                        : ReadReadiness.READY;
+            case FILLING -> mayDiscardStoredAtoms() ? ReadReadiness.NOT_READY : ReadReadiness.READY;
             case REBUILDING -> ReadReadiness.NOT_READY;
         };
     }
@@ -202,6 +199,11 @@ final class RangeReplica {
             }
         }
         return !links.isEmpty();
+    }
+
+    /** A read must not see such atoms: its read repair could find them gone, and report success without them. */
+    private boolean mayDiscardStoredAtoms() {
+        return step == Step.DISCARD && minStoredStamp != Long.MAX_VALUE;
     }
 
     private boolean isCheckedByAllWitnesses() {

@@ -234,7 +234,11 @@ final class ReplicaTable {
                 .mapToObj(memberId -> getOrAddPeer(memberId, replica.range))
                 .toList();
         replica.resetLinks(rangePeers, context.getRandom());
-        rangePeers.forEach(peer -> peer.isRoundRequested = true);
+        for (Peer peer : rangePeers) {
+            peer.isRoundRequested = true;
+            // The peer's last round may have found this shard at the earlier version.
+            peer.needsReturnRound = true;
+        }
     }
 
     private Peer getOrAddPeer(int memberId, int range) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class RoundProtocol {
     /**
      * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
-     * @param asksForRound whether the peer should start a round in return, to witness a new start of the sender
+     * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a new version
      */
     record RoundRequest(long seal, Witness position, boolean asksForRound) {}
 

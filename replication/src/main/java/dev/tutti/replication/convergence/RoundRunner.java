@@ -8,7 +8,6 @@ import dev.tutti.replication.convergence.RoundProtocol.RoundResponse;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Runs this shard's rounds with its peers, one at a time per peer, and checks the disk against their witnesses.
@@ -88,7 +87,7 @@ final class RoundRunner {
         SealClock clock = context.sealClock();
         clock.initializeFromWallClock();
         if (table.getPeers().stream().allMatch(peer -> peer.isReachable)) {
-            long monotonicMicros = TimeUnit.NANOSECONDS.toMicros(context.getNowNanos());
+            long monotonicMicros = context.sealClock().getMonotonicMicros();
             long minPeerWallMicros = table.getPeers().stream()
                     .mapToLong(peer -> peer.wallOriginMicros + monotonicMicros)
                     .min()
@@ -138,7 +137,7 @@ final class RoundRunner {
         }
         roundCount++;
         context.sealClock().adoptPeerEstimate(response.times().estimate());
-        peer.wallOriginMicros = response.times().wall() - TimeUnit.NANOSECONDS.toMicros(context.getNowNanos());
+        peer.wallOriginMicros = response.times().wall() - context.sealClock().getMonotonicMicros();
         peer.reportedSeal = response.times().seal();
         if (!peer.isReachable) {
             peer.lastFailure = "";

@@ -21,6 +21,7 @@ final class SealClock {
     private final Clock clock;
     private final BooleanSupplier isWallClockTrusted;
     private final long maxOffsetMicros;
+    private final long startNanos;
     /** The estimate minus the monotonic time, in microseconds. */
     private long originMicros;
 
@@ -31,6 +32,7 @@ final class SealClock {
         this.clock = clock;
         this.isWallClockTrusted = isWallClockTrusted;
         this.maxOffsetMicros = maxOffsetMicros;
+        startNanos = clock.getMonotonicNanos();
     }
 
     /** Returns the estimate that peers are told, which ignores a wall clock that fell behind, or {@link #UNKNOWN}. */
@@ -87,7 +89,8 @@ final class SealClock {
         isSet = true;
     }
 
-    private long getMonotonicMicros() {
-        return TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos());
+    /** Returns the time since this object was created, which unlike the monotonic clock cannot overflow. */
+    long getMonotonicMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - startNanos);
     }
 }

@@ -3,8 +3,6 @@ package dev.tutti.replication.scheduler;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.WorkClass;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -12,8 +10,8 @@ import java.util.function.Supplier;
 
 /**
  * Runs one shard's background slices within the {@link BackgroundController}'s share. Credit accrues at that share
- * and each slice pays its elapsed time, so disk waits count like CPU time. Jobs take turns, because each has one slice
- * queued at a time. Confined to the shard's event loop.
+ * and each slice pays its elapsed time, so disk waits count like CPU time. {@link SliceQueue} decides which
+ * slice runs next. Confined to the shard's event loop.
  */
 public final class PacedScheduler implements BackgroundScheduler {
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
@@ -30,7 +28,7 @@ public final class PacedScheduler implements BackgroundScheduler {
 
     private final EventLoop loop;
     private final BackgroundController controller;
-    private final Queue<Runnable> waitingSlices = new ArrayDeque<>();
+    private final SliceQueue waitingSlices = new SliceQueue();
     private int runningCount;
     private boolean isWakeupScheduled;
     private long creditNanos;
@@ -94,17 +92,18 @@ public final class PacedScheduler implements BackgroundScheduler {
             return starter.get();
         }
         var result = new CompletableFuture<T>();
-        waitingSlices.add(() -> runSlice(starter, result));
+        waitingSlices.add(kind, () -> runSlice(kind, starter, result));
         startSlices();
         return result;
     }
 
-    private <T> void runSlice(Supplier<CompletableFuture<T>> starter, CompletableFuture<T> result) {
+    private <T> void runSlice(JobKind kind, Supplier<CompletableFuture<T>> starter, CompletableFuture<T> result) {
         long startNanos = loop.getClock().getMonotonicNanos();
         runningCount++;
         var _ = starter.get().whenComplete((value, failure) -> {
             runningCount--;
             long nowNanos = accrueCredit();
+            waitingSlices.charge(kind, Math.min(nowNanos - startNanos, MAX_DEBT_NANOS));
             creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - (nowNanos - startNanos));
             if (failure == null) {
                 result.complete(value);
@@ -127,7 +126,7 @@ public final class PacedScheduler implements BackgroundScheduler {
         creditNanos = Math.min(creditNanos, MAX_CREDIT_NANOS);
         double share = controller.getShare();
         while (!waitingSlices.isEmpty() && runningCount < share && creditNanos >= 0) {
-            waitingSlices.remove().run();
+            waitingSlices.removeNext().run();
         }
         if (!waitingSlices.isEmpty() && creditNanos < 0 && !isWakeupScheduled) {
             isWakeupScheduled = true;

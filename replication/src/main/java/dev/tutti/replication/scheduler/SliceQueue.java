@@ -1,0 +1,67 @@
+package dev.tutti.replication.scheduler;
+
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Shares background time among job kinds by weight. Taking turns would not: a page of a transfer needs three short
+ * slices, and each would wait for a long one of a compaction (journal/anti-entropy.md). Not thread-safe.
+ */
+final class SliceQueue {
+    /** How much of its unused time a kind keeps, so that it loses none while it waits for the network. */
+    private static final long MAX_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** The weight of the kinds that make copies converge, relative to compaction and the audit. */
+    private static final int CONVERGENCE_WEIGHT = 3;
+
+    private static final class Account {
+        private final Queue<Runnable> slices = new ArrayDeque<>();
+        /** The time used, divided by the weight. */
+        private long virtualNanos;
+    }
+
+    private final Map<JobKind, Account> accounts = new EnumMap<>(JobKind.class);
+    private long virtualNowNanos;
+    private int size;
+
+    void add(JobKind kind, Runnable slice) {
+        Account account = getAccount(kind);
+        account.virtualNanos = Math.max(account.virtualNanos, virtualNowNanos - MAX_SAVED_NANOS);
+        account.slices.add(slice);
+        size++;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** Removes the oldest slice of the kind that has used the least of its share. The queue must not be empty. */
+    Runnable removeNext() {
+        Account next = null;
+        for (Account account : accounts.values()) {
+            if (!account.slices.isEmpty() && (next == null || account.virtualNanos < next.virtualNanos)) {
+                next = account;
+            }
+        }
+        if (next == null) {
+            throw new IllegalStateException("no slice is waiting");
+        }
+        virtualNowNanos = Math.max(virtualNowNanos, next.virtualNanos);
+        size--;
+        return next.slices.remove();
+    }
+
+    void charge(JobKind kind, long elapsedNanos) {
+        boolean isMaintenance = kind == JobKind.COMPACTION || kind == JobKind.AUDIT;
+        // Every slice costs something, so that no kind can starve the others.
+        getAccount(kind).virtualNanos += Math.max(1, isMaintenance ? elapsedNanos : elapsedNanos / CONVERGENCE_WEIGHT);
+    }
+
+    private Account getAccount(JobKind kind) {
+        return accounts.computeIfAbsent(kind, _ -> new Account());
+    }
+}
