@@ -18,6 +18,7 @@ import dev.tutti.cli.shell.ShellCommand;
 import dev.tutti.cli.snapshot.RestoreCommand;
 import dev.tutti.cli.snapshot.SnapshotCommand;
 import dev.tutti.cli.support.CommandLines;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IVersionProvider;
@@ -29,8 +30,9 @@ import picocli.CommandLine.Option;
         description = "A masterless, partitioned, replicated key-value store for Cassandra drivers.",
         footer = "%nRun 'tutti COMMAND --help' for a command's options.",
         synopsisSubcommandLabel = "COMMAND",
-        versionProvider = TuttiCommand.ManifestVersion.class,
-        subcommands = {
+        versionProvider = TuttiCommand.ManifestVersion.class)
+public final class TuttiCommand {
+    private static final List<Class<?>> SUBCOMMANDS = List.of(
             DemoCommand.class,
             NodeCommand.class,
             ClusterCommand.class,
@@ -51,9 +53,8 @@ import picocli.CommandLine.Option;
             SnapshotCommand.class,
             RestoreCommand.class,
             NodeActionCommand.TrustDisk.class,
-            NodeActionCommand.RecoverMetadata.class
-        })
-public final class TuttiCommand {
+            NodeActionCommand.RecoverMetadata.class);
+
     @Option(
             names = {"-V", "--version"},
             versionHelp = true,
@@ -61,11 +62,18 @@ public final class TuttiCommand {
     boolean versionRequested;
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    public static CommandLine createCommandLine() {
-        return CommandLines.configure(new CommandLine(new TuttiCommand()));
+    /** Has only the subcommand that {@code arguments} name, if any, because reflecting on all is a third of a short run. */
+    public static CommandLine createCommandLine(String... arguments) {
+        List<Class<?>> named = SUBCOMMANDS.stream()
+                .filter(type -> arguments.length > 0
+                        && type.getAnnotation(Command.class).name().equals(arguments[0]))
+                .toList();
+        var commandLine = new CommandLine(new TuttiCommand());
+        (named.isEmpty() ? SUBCOMMANDS : named).forEach(commandLine::addSubcommand);
+        return CommandLines.configure(commandLine);
     }
 
     static final class ManifestVersion implements IVersionProvider {

@@ -82,6 +82,9 @@ class TuttiCommandTest {
         String[] arguments = Stream.of(commandLine.split(" "))
                 .map(argument -> argument.replace("DIR", directory.toString()))
                 .toArray(String[]::new);
-        return TuttiCommand.createCommandLine().setOut(writer).setErr(writer).execute(arguments);
+        return TuttiCommand.createCommandLine(arguments)
+                .setOut(writer)
+                .setErr(writer)
+                .execute(arguments);
     }
 }

@@ -22,7 +22,7 @@ class RingChangeTest {
                         for (int number : ADDED_NODES) {
                             cluster.getNode(number).launch();
                         }
-                        cluster.waitForStatus("node 8 joins", status -> isMember(status, cluster, 8));
+                        cluster.waitForStatus("node 8 has ranges", status -> hasRanges(status, cluster, 8));
                     })
                     // Nodes 2 and 8, a source and a receiver, share a rack.
                     .addKillStep("kill-joining", () -> cluster.killNodes(2, 8))
@@ -86,8 +86,10 @@ class RingChangeTest {
         }
     }
 
-    private static boolean isMember(ClusterStatus status, TestCluster cluster, int number) {
-        return Statuses.findNode(status, cluster.getNode(number).getAddress()).isPresent();
+    private static boolean hasRanges(ClusterStatus status, TestCluster cluster, int number) {
+        return Statuses.findNode(status, cluster.getNode(number).getAddress())
+                .filter(node -> !node.membership().equals("ADMITTED"))
+                .isPresent();
     }
 
     private static void assertSettled(TestCluster cluster, CqlSession observer, int nodeCount) {
