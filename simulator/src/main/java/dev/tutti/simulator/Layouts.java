@@ -12,7 +12,6 @@ import java.util.random.RandomGenerator;
 
 /** The cluster layouts and node settings of simulations. */
 public final class Layouts {
-    private static final int KIB = 1 << 10;
     private static final int RACK_COUNT = 3;
     private static final int MIN_GRACE_SECONDS = 2;
     private static final Duration MAX_CLOCK_OFFSET = Duration.ofMillis(400);
@@ -26,22 +25,22 @@ public final class Layouts {
         int rangeCount = drawOne(random, 2, 4, 8, 16);
         var storage = new StorageSettings(
                 rangeCount,
-                drawOne(random, 1, 2, 4, 64) * KIB,
-                drawOne(random, 0, 2, 64) * KIB,
-                drawOne(random, 1, 64) * KIB,
-                drawOne(random, 64, 256, 4 * KIB),
-                drawOne(random, 16, 32, 64) * KIB,
-                drawOne(random, 128, 512) * KIB,
-                drawOne(random, 4, 64, 64) * KIB,
+                drawKibibytes(random, 1, 2, 4, 64),
+                drawKibibytes(random, 0, 2, 64),
+                drawKibibytes(random, 1, 64),
+                drawOne(random, 64, 256, 4_096),
+                drawKibibytes(random, 16, 32, 64),
+                drawKibibytes(random, 128, 512),
+                drawKibibytes(random, 4, 64, 64),
                 drawOne(random, 0, 800_000, 5_000_000),
-                drawOne(random, 0, 4 * KIB),
+                drawKibibytes(random, 0, 4),
                 Duration.ofMillis(drawOne(random, 200, 1_000)).toNanos());
         var request = new RequestSettings(
                 Duration.ofMillis(drawOne(random, 200, 1_000, 2_000)),
                 RequestSettings.DEFAULT.minHedgeDelay(),
                 drawOne(random, 4, 1_000, 1_000),
-                drawOne(random, 8, 1_000, 1_000) * KIB,
-                drawOne(random, 0, 2, 1_000) * KIB);
+                drawKibibytes(random, 8, 1_000, 1_000),
+                drawKibibytes(random, 0, 2, 1_000));
         Duration probeInterval = Duration.ofMillis(drawOne(random, 150, 300, 600));
         return new ClusterLayout(
                 nodeCount,
@@ -102,6 +101,11 @@ public final class Layouts {
                 MIN_GRACE_SECONDS,
                 probeInterval,
                 MAX_CLOCK_OFFSET);
+    }
+
+    /** Returns one of the sizes, in bytes. */
+    private static int drawKibibytes(RandomGenerator random, int... sizes) {
+        return drawOne(random, sizes) << 10;
     }
 
     private static int drawOne(RandomGenerator random, int... values) {

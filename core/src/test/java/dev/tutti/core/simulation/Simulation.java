@@ -26,8 +26,6 @@ public final class Simulation {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(10);
 
     private static final class Event implements Cancellable, Comparable<Event> {
-        private static final Runnable CANCELLED = () -> {};
-
         private final long timeNanos;
         private final long sequence;
         private Runnable task;
@@ -40,7 +38,7 @@ public final class Simulation {
 
         @Override
         public void cancel() {
-            task = CANCELLED;
+            task = () -> {};
         }
 
         @Override

@@ -1,0 +1,35 @@
+package dev.tutti.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.simulator.SeededRun.Result;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.slf4j.event.Level;
+
+class SeededRunTest {
+    private static final int SEED_COUNT = 400;
+    private static final int REPLAYED_SEED_COUNT = 10;
+
+    @Test
+    void keepsEveryPromiseOnFixedSeeds() {
+        List<String> failures = LongStream.range(0, SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> SeededRun.run(seed, Level.ERROR))
+                .filter(result -> result.failure() != null)
+                .map(result -> "bin/simulate --replay " + result.seed() + ": " + result.failure())
+                .toList();
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void replaysSeedExactlyWhateverIsLogged() {
+        for (long seed = 0; seed < REPLAYED_SEED_COUNT; seed++) {
+            Result first = SeededRun.run(seed, Level.ERROR);
+            Result second = SeededRun.run(seed, Level.DEBUG);
+            assertThat(second.traceHash()).as("the trace hash of seed %d", seed).isEqualTo(first.traceHash());
+            assertThat(second.eventCount()).isEqualTo(first.eventCount());
+        }
+    }
+}
