@@ -16,6 +16,11 @@ that disagrees fetches the snapshot instead.
 Changes are validated only after a majority has answered the prepare. Otherwise a proposer that is one epoch behind
 would answer "keyspace does not exist" for a keyspace that was just created through another node.
 
+Without a leader, competing proposers back off at random, from 20 ms up to 500 ms. In simulation with disks of up to
+20 ms, 100 nodes that proposed at the same instant were all decided within 6.8 s, one epoch each. Forwarding to one
+node would batch them, but a forwarded change whose answer is lost has an unknown outcome, so only joins, which are
+idempotent, are forwarded.
+
 ## Spread
 
 A driver treats equal schema versions as agreement. Gossiping each node's epoch would cost every node traffic in

@@ -45,6 +45,20 @@ class ConsensusTest {
     }
 
     @Test
+    void decidesChangesOfManySimultaneousProposers() {
+        TestCluster cluster = TestCluster.start(40);
+        cluster.nodes.forEach(node ->
+                node.process.setMaxDiskLatencyNanos(Duration.ofMillis(20).toNanos()));
+        cluster.get(0).propose(createKeyspace("music", 3));
+
+        cluster.simulation.await(Futures.collect(cluster.nodes.stream()
+                .map(node -> node.getService().propose(createTable("music", "table" + node.getId())))
+                .toList()));
+
+        assertThat(cluster.get(0).getMetadata().getTables()).hasSize(40);
+    }
+
+    @Test
     void judgesChangeAgainstLatestEpochWhenProposerIsBehind() {
         TestCluster cluster = TestCluster.start(3);
         cluster.isolate(List.of(cluster.get(2)));
