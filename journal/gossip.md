@@ -35,3 +35,7 @@ Gossiped wall times age in transit, so clocks are sampled only from direct answe
 allowed offset. Storing a peer's time against the local *monotonic* clock means that a local jump needs no new sample:
 the next check fails, and it passes again as soon as the clock is set back. Counting the node itself as one vote keeps
 two good nodes of three trusted, which the median of the two peers alone would not.
+
+The first chord lengths were 3, 8, 23, 68, most of which lead into one rack. When that rack's clocks jumped together,
+it outvoted healthy nodes, which stopped coordinating. Review found it, and
+`distrustsOnlyTheRackWhoseClocksJumpTogether` reproduced it. The lengths 3, 8, 22, 66 visit the racks in turn.

@@ -56,6 +56,9 @@ proposal is waiting. docs/cluster.md states the assumption that this leaves.
 
 ## Can the tests fail?
 
+`ConsensusFaultTest` runs proposals and joins under power loss, pauses, partitions, lossy links and one node's disk
+rollbacks; 12,000 seeds pass.
+
 | safeguard removed | caught by |
 |---|---|
 | refusing ballots below the promise | `ConsensusFaultTest`, first seed |

@@ -8,6 +8,7 @@ import dev.tutti.core.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LivenessTest {
@@ -113,6 +114,32 @@ class LivenessTest {
             wrong.machine.getClock().setOffsetMicros(0);
             assertThat(wrong.getService().isClockTrusted()).isTrue();
         }
+    }
+
+    @Test
+    void distrustsOnlyTheRackWhoseClocksJumpTogether() {
+        for (int nodeCount : new int[] {6, 12, 30, 72}) {
+            TestCluster cluster = TestCluster.start(nodeCount);
+            List<Node> rack = cluster.select(node -> node.rack.equals("rack1"));
+
+            rack.forEach(node -> node.machine.getClock().setOffsetMicros(60_000_000));
+            cluster.runForSeconds(10);
+
+            assertThat(cluster.select(node -> !node.getService().isClockTrusted()))
+                    .isEqualTo(rack);
+        }
+    }
+
+    @Test
+    void detectsLossOfRackThatHoldsMostNodes() {
+        TestCluster cluster = new TestCluster(1, 12, 16);
+        IntStream.range(0, 36).forEach(_ -> cluster.addNode("rack0"));
+        cluster.startAll();
+        List<Node> rack = cluster.select(node -> node.rack.equals("rack0"));
+        rack.forEach(node -> node.machine.losePower());
+        List<Node> live = cluster.select(Node::isServing);
+
+        cluster.waitUntil(Duration.ofSeconds(20), () -> isStatusEverywhere(live, rack, NodeStatus.DOWN));
     }
 
     @Test

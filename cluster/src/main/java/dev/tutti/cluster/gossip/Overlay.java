@@ -64,8 +64,10 @@ final class Overlay {
                 probedLimit = probedIds.isEmpty() ? Math.min(MAX_PROBED_COUNT, probedLimit + 1) : probedLimit;
             }
         }
-        // Lengths that are not multiples of three lead to other racks when there are three.
-        for (int length = FIRST_CHORD_LENGTH; length <= successorIds.size(); length = 3 * length - 1) {
+        // The lengths 3, 8, 22, 66, ... lead to each of three racks in turn, so no rack dominates the clock samples.
+        for (int length = FIRST_CHORD_LENGTH, index = 1;
+                length <= successorIds.size();
+                length = 3 * length - index++ % 3) {
             int nodeId = successorIds.get(length - 1);
             if (!probedIds.contains(nodeId) && !otherIds.contains(nodeId)) {
                 otherIds.add(nodeId);
