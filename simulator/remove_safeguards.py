@@ -24,6 +24,8 @@ def parse_arguments():
     parser.add_argument("names", nargs="*", help="only the safeguards whose names contain one of these")
     parser.add_argument("--seed-count", type=int, default=20_000, help="the most seeds to run per safeguard")
     parser.add_argument("--threads", type=int, default=len(os.sched_getaffinity(0)))
+    parser.add_argument("--libraries", help="a directory with the simulator's jars, instead of building them")
+    parser.add_argument("--part", default="0/1", metavar="I/N", help="only every Nth safeguard, from index I")
     parser.add_argument("--check", action="store_true", help="only check that every edit still applies")
     return parser.parse_args()
 
@@ -40,6 +42,12 @@ def apply_edits(safeguard):
         if match_count != 1:
             sys.exit(f"{safeguard['name']}: expected 1 occurrence in {path.name}, found {match_count}: {edit['old']}")
     return sources
+
+
+def build_libraries(directory):
+    build = ["mvn", "-q", "-B", "-pl", "simulator", "-am", "-DskipTests", "package"]
+    subprocess.run([*build, f"-Dtutti.simulatorDirectory={directory}"], cwd=ROOT, stdout=sys.stderr, check=True)
+    return directory
 
 
 def find_first_failure(sources, libraries, arguments):
@@ -67,9 +75,11 @@ def find_first_failure(sources, libraries, arguments):
 
 def main():
     arguments = parse_arguments()
+    part_index, part_count = map(int, arguments.part.split("/"))
+    safeguards = tomllib.loads((ROOT / "simulator" / "safeguards.toml").read_text())["safeguard"]
     sources_by_name = {
         safeguard["name"]: apply_edits(safeguard)
-        for safeguard in tomllib.loads((ROOT / "simulator" / "safeguards.toml").read_text())["safeguard"]
+        for safeguard in safeguards[part_index::part_count]
         if not arguments.names or any(name in safeguard["name"] for name in arguments.names)
     }
     if arguments.check:
@@ -77,9 +87,8 @@ def main():
     if "JAVA_HOME" not in os.environ:
         sys.exit("set JAVA_HOME to a JDK 25 or later")
     missed_count = 0
-    with tempfile.TemporaryDirectory() as libraries:
-        build = ["mvn", "-q", "-B", "-pl", "simulator", "-am", "-DskipTests", "package"]
-        subprocess.run([*build, f"-Dtutti.simulatorDirectory={libraries}"], cwd=ROOT, stdout=sys.stderr, check=True)
+    with tempfile.TemporaryDirectory() as directory:
+        libraries = Path(arguments.libraries).resolve() if arguments.libraries else build_libraries(directory)
         print("| safeguard removed | seeds to catch | failure |\n|---|---|---|")
         for name, sources in sources_by_name.items():
             failure = find_first_failure(sources, libraries, arguments)
