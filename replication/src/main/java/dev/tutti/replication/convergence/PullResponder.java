@@ -69,8 +69,7 @@ final class PullResponder {
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
     private List<Link> findLinks(Endpoint sender, PullRequest request) {
         TransferScope scope = request.scope();
-        boolean coversKeyspace = scope.purpose() == Purpose.REPAIR || scope.purpose() == Purpose.FILL;
-        if (coversKeyspace
+        if (coversKeyspace(scope)
                 && request.schemaEpoch() < context.getSchemaEpoch()
                 && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {
             throw new TransferException("schemaEpoch=" + request.schemaEpoch() + " lacks a table of the source");
@@ -90,6 +89,11 @@ final class PullResponder {
             links.add(link);
         }
         return links;
+    }
+
+    /** Returns whether the receiver will take the pull as proof that it has all of the ranges' atoms. */
+    private static boolean coversKeyspace(TransferScope scope) {
+        return scope.partition() == null && scope.purpose() != Purpose.AUDIT;
     }
 
     /** The state of the requested ranges, captured in the task that begins to read them. */
@@ -118,7 +122,7 @@ final class PullResponder {
                             .toArray(),
                     links.stream().mapToLong(link -> link.replica.completeStamp).toArray(),
                     links.stream().mapToLong(Link::getImportToken).toArray(),
-                    scope.purpose() == Purpose.FILL ? purgeRules.getTimestampFloors() : List.of(),
+                    coversKeyspace(scope) ? purgeRules.getTimestampFloors() : List.of(),
                     null,
                     null);
         }
@@ -150,7 +154,7 @@ final class PullResponder {
         }
 
         private void recordCompletion() {
-            if (scope.purpose() == Purpose.REPAIR) {
+            if (coversKeyspace(scope)) {
                 links.forEach(link -> link.hasServedPull = true);
                 progressListener.run();
             }

@@ -171,7 +171,8 @@ final class PullScheduler {
 
     private void startPull(LaneKind kind, Lane lane, List<Link> links) {
         Peer peer = links.getFirst().peer;
-        var pull = Pull.ofRanges(context, links, kind.purpose, sealer.getDurableSeal());
+        boolean isUrgent = links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica));
+        var pull = Pull.ofRanges(context, links, isUrgent ? Purpose.RECOVERY : kind.purpose, sealer.getDurableSeal());
         var localTotals = new Long[links.size()];
         lane.runningPulls.add(pull);
         peer.runningPullCount++;

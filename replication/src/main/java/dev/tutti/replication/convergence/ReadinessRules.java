@@ -47,6 +47,19 @@ final class ReadinessRules {
                 && Arrays.stream(task.departingSources()).allMatch(nodeId -> isCovered(replica, nodeId, requiredStamp));
     }
 
+    /** Returns whether QUORUM reads fail until the replica is ready, because too few others answer. */
+    static boolean isNeededForQuorum(RangeReplica replica) {
+        if (replica.getReadReadiness() != ReadReadiness.NOT_READY) {
+            return false;
+        }
+        long readableCount = replica.links.stream()
+                .filter(link -> link.peer.isReachable
+                        && replica.replicaSet.isCurrent(link.peer.nodeId)
+                        && SourceFlags.has(link.reportedFlags, SourceFlags.READABLE))
+                .count();
+        return readableCount <= replica.replicaSet.current().length / 2;
+    }
+
     /** Returns whether an operator may let the replica answer: no peer can give it more than it has. */
     static boolean canOverride(RangeReplica replica) {
         if (replica.isSettled() || replica.phase == Phase.FILLING || replica.isBusy) {

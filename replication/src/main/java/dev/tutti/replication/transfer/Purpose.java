@@ -4,6 +4,8 @@ package dev.tutti.replication.transfer;
 public enum Purpose {
     READ_REPAIR(8),
     REPAIR(8),
+    /** A repair or a snapshot without which a range has no read quorum. */
+    RECOVERY(8),
     FILL(64),
     AUDIT(256);
 
@@ -11,6 +13,11 @@ public enum Purpose {
 
     Purpose(int rowsPerLeaf) {
         this.rowsPerLeaf = rowsPerLeaf;
+    }
+
+    /** Returns whether clients wait for the transfer, so that it bypasses the background scheduler. */
+    boolean isUrgent() {
+        return this == READ_REPAIR || this == RECOVERY;
     }
 
     /** A leaf costs 8 bytes, and one that differs costs 8 more for each of its rows. */

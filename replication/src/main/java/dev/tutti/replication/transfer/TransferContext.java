@@ -20,14 +20,14 @@ public record TransferContext(
         TransferCounters counters) {
     /** Runs a slice off the loop. It is paced unless a client waits for it. */
     <T> CompletableFuture<T> runBlocking(Purpose purpose, Callable<T> slice) {
-        return purpose == Purpose.READ_REPAIR
+        return purpose.isUrgent()
                 ? loop.submitBlocking(WorkClass.READ, slice)
                 : scheduler.runBlocking(getJobKind(purpose), slice);
     }
 
     /** Runs a slice on the loop. It is paced unless a client waits for it. */
     <T> CompletableFuture<T> runOnLoop(Purpose purpose, Callable<T> slice) {
-        if (purpose != Purpose.READ_REPAIR) {
+        if (!purpose.isUrgent()) {
             return scheduler.runOnLoop(getJobKind(purpose), slice);
         }
         try {
@@ -45,7 +45,7 @@ public record TransferContext(
 
     private static JobKind getJobKind(Purpose purpose) {
         return switch (purpose) {
-            case READ_REPAIR, REPAIR -> JobKind.REPAIR;
+            case READ_REPAIR, REPAIR, RECOVERY -> JobKind.REPAIR;
             case FILL -> JobKind.MOVE;
             case AUDIT -> JobKind.AUDIT;
         };
