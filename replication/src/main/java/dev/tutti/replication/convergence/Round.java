@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Round {
     private final ConvergenceContext context;
-    private final ReplicaTable table;
     private final Peer peer;
     private final RoundResponse response;
     private final ReplicaReport report;
@@ -26,7 +25,6 @@ final class Round {
 
     Round(ConvergenceContext context, ReplicaTable table, Peer peer, RoundResponse response) {
         this.context = context;
-        this.table = table;
         this.peer = peer;
         this.response = response;
         report = ReplicaReport.decode(response.replicas());
