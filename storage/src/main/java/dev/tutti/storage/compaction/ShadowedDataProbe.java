@@ -18,7 +18,7 @@ import java.util.List;
 final class ShadowedDataProbe {
     private final List<Memtable> memtables;
     private final List<LiveFile> otherFiles;
-    private final FilePartition.Opener opener = new FilePartition.Opener(true);
+    private final FilePartition.Opener opener = new FilePartition.Opener(null);
     private final RowCursor row = new RowCursor();
     private final AtomCursor atom = new AtomCursor();
 

@@ -74,6 +74,6 @@ final class BlockCodec {
 
     private static int computeChecksum(byte[] array, int start, int blockLength, long fileId, long fileOffset) {
         return Bytes.computeChecksum(array, start + Integer.BYTES, blockLength - Integer.BYTES)
-                ^ (int) KeyHash.remix(KeyHash.remix(fileId) + fileOffset);
+                ^ (int) KeyHash.computeForBlock(fileId, fileOffset);
     }
 }

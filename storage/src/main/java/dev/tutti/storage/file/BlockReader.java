@@ -3,6 +3,7 @@ package dev.tutti.storage.file;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and verifies blocks, keeping the last data block. Throws {@link DamagedBlockException}, and {@link
@@ -11,7 +12,7 @@ import java.io.IOException;
 final class BlockReader {
     private static final long NONE = -1;
 
-    private final boolean mayBlock;
+    private final @Nullable BlockCache loopCache;
     private final ByteWriter content = new ByteWriter();
     private long contentFileId = NONE;
     private long contentOffset;
@@ -24,8 +25,9 @@ final class BlockReader {
     private long blockCount;
     private long readBytes;
 
-    BlockReader(boolean mayBlock) {
-        this.mayBlock = mayBlock;
+    /** @param loopCache the cache of the loop on which this reader runs; null if it runs elsewhere and may block */
+    BlockReader(@Nullable BlockCache loopCache) {
+        this.loopCache = loopCache;
     }
 
     /** Returns a segment's index; if it is known to be damaged, one whose only block is the damaged one. */
@@ -75,11 +77,18 @@ final class BlockReader {
         if (contentFileId == file.getId() && contentOffset == offset) {
             return content;
         }
+        ByteWriter cached = loopCache == null ? null : loopCache.find(file.getId(), offset);
+        if (cached != null) {
+            return cached;
+        }
         contentFileId = NONE;
         try {
             readBlock(file, index, entry, lastEntry, content);
         } catch (IOException | MalformedDataException e) {
             throw file.describeDamage(index, entry, file.getRoot().getLowerBound(segment, file.getLowerBound()), e);
+        }
+        if (loopCache != null) {
+            loopCache.offer(file.getId(), offset, content);
         }
         contentFileId = file.getId();
         contentOffset = offset;
@@ -95,7 +104,7 @@ final class BlockReader {
             int length = Math.toIntExact(index.getBlockOffset(lastEntry) + index.getBlockLength(lastEntry) - offset);
             storedFileId = NONE;
             stored.clear().reserve(length);
-            if (mayBlock) {
+            if (loopCache == null) {
                 file.getHandle().read(offset, stored.array(), 0, length);
             } else if (!file.getHandle().tryRead(offset, stored.array(), 0, length)) {
                 throw new WouldBlockException();

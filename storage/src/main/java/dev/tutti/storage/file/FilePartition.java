@@ -31,8 +31,9 @@ public final class FilePartition implements RowChunks {
     public static final class Opener {
         private final BlockReader reader;
 
-        public Opener(boolean mayBlock) {
-            reader = new BlockReader(mayBlock);
+        /** @param loopCache null off the loop, where reads may block */
+        public Opener(@Nullable BlockCache loopCache) {
+            reader = new BlockReader(loopCache);
         }
 
         /** Returns null if the filter excludes the partition. Reads no data block. */

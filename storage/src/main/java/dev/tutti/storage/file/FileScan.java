@@ -18,7 +18,7 @@ public final class FileScan implements PartitionIterator {
 
     private final LiveFile source;
     private final KeySelection selection;
-    private final BlockReader reader = new BlockReader(true);
+    private final BlockReader reader = new BlockReader(null);
     private final Fragment fragment = new Fragment();
     private final RowCursor row = new RowCursor();
     private int segment = -1;

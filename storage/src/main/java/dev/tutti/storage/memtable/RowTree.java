@@ -45,6 +45,7 @@ record RowTree(byte[] firstLeaf, RowTree @Nullable [] children) {
     private static final class LeafCursor implements RowChunks {
         private final RowTree root;
         private byte[] leaf;
+        private boolean hasPreviousLeaf;
         private byte @Nullable [] nextLeaf;
 
         LeafCursor(RowTree root) {
@@ -64,7 +65,7 @@ record RowTree(byte[] firstLeaf, RowTree @Nullable [] children) {
 
         @Override
         public boolean previousChunk(RowCursor target) {
-            return leaf != root.firstLeaf && descend(copyFirstKey(leaf, target), false, target);
+            return hasPreviousLeaf && descend(copyFirstKey(leaf, target), false, target);
         }
 
         private static byte[] copyFirstKey(byte[] rows, RowCursor probe) {
@@ -74,12 +75,14 @@ record RowTree(byte[] firstLeaf, RowTree @Nullable [] children) {
 
         private boolean descend(byte[] rowKey, boolean isInclusive, RowCursor target) {
             nextLeaf = null;
+            hasPreviousLeaf = false;
             RowTree node = root;
             for (RowTree[] children = node.children; children != null; children = node.children) {
                 int index = findChild(children, rowKey, isInclusive, target);
                 if (index + 1 < children.length) {
                     nextLeaf = children[index + 1].firstLeaf;
                 }
+                hasPreviousLeaf |= index > 0;
                 node = children[index];
             }
             leaf = node.firstLeaf;

@@ -34,10 +34,7 @@ final class RowTreeEditor {
     /** Returns a copy of array, in which the row list from listStart on is merged with rows[start, end). */
     byte[] mergeRows(byte[] array, int listStart, byte[] rows, int start, int end) {
         int growth = splice.prepare(array, listStart, array.length, rows, start, end);
-        var merged = new byte[array.length + growth];
-        splice.apply(array, merged);
-        grownBytes += growth;
-        return merged;
+        grownBytes += growth; return splice.applyToCopy(array, array.length + growth);
     }
 
     RowTree createTree(byte[] rows) {

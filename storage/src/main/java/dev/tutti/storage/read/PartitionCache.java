@@ -29,7 +29,10 @@ public final class PartitionCache {
     /** The end of rows in an entry that only records that its partition is too large. */
     private static final int WIDE = -1;
 
-    private static final int USE_COUNT_MASK = 3;
+    /** An entry that outgrows its array gets one spare byte per this many. */
+private static final int GROWTH_DIVISOR = 16;
+
+private static final int USE_COUNT_MASK = 3;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int CAPACITY_BYTES_PER_SLOT = 192;
     private static final int SLOT_BYTES = 12;
@@ -133,10 +136,9 @@ public final class PartitionCache {
             remove(slot);
             return;
         }
-        byte[] newEntry = newRowsEnd <= entry.length ? entry : new byte[newRowsEnd + newRowsEnd / 16];
-        splice.apply(entry, newEntry);
-        Bytes.putInt(newEntry, 0, newRowsEnd);
-        if (newEntry != entry) {
+        Bytes.putInt(entry, 0, newRowsEnd);
+if (newRowsEnd <= entry.length) { splice.applyInPlace(entry); } else {
+byte[] newEntry = splice.applyToCopy(entry, newRowsEnd + newRowsEnd / GROWTH_DIVISOR);
             entries[slot] = newEntry;
             sizeBytes += newEntry.length - entry.length;
             evictExcess();

@@ -7,6 +7,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.FilePartition;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.rows.MergedRows;
@@ -14,6 +15,7 @@ import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.rows.SliceIterator;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a read by merging memtables and files. Throws {@link dev.tutti.storage.file.DamagedBlockException}, and
@@ -23,7 +25,7 @@ final class PartitionReader {
     /** A partition of more blocks is read slice by slice, and is not cached. */
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
 
-    private final boolean mayBlock;
+    private final @Nullable BlockCache loopCache;
     private final int maxWholePartitionBytes;
     private final List<FilePartition.Opener> openers = new ArrayList<>();
     private final List<FilePartition> filePartitions = new ArrayList<>();
@@ -34,8 +36,9 @@ final class PartitionReader {
     private boolean hasWholePartition;
     private long takenBlockCount;
 
-    PartitionReader(boolean mayBlock, int maxWholePartitionBytes) {
-        this.mayBlock = mayBlock;
+    /** @param loopCache null off the loop, where reads may block */
+    PartitionReader(@Nullable BlockCache loopCache, int maxWholePartitionBytes) {
+        this.loopCache = loopCache;
         this.maxWholePartitionBytes = maxWholePartitionBytes;
     }
 
@@ -72,7 +75,7 @@ final class PartitionReader {
     private void openFiles(PartitionKey key, List<LiveFile> files) {
         for (int index = 0; index < files.size(); index++) {
             if (openers.size() == filePartitions.size()) {
-                openers.add(new FilePartition.Opener(mayBlock));
+                openers.add(new FilePartition.Opener(loopCache));
             }
             FilePartition partition = openers.get(filePartitions.size()).open(files.get(index), key);
             if (partition != null) {

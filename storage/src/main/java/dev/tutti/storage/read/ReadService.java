@@ -12,6 +12,7 @@ import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.View;
+import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.WouldBlockException;
 import dev.tutti.storage.memtable.Memtable;
@@ -28,6 +29,9 @@ import java.util.List;
 public final class ReadService {
     private static final int MAX_PENDING_DISK_READ_COUNT = 1024;
     private static final int MAX_IDLE_READER_COUNT = 64;
+
+    /** The part of the partition cache's budget that holds blocks of large partitions. */
+    private static final double BLOCK_CACHE_SHARE = 1.0 / 16;
 
     private final StorageTasks tasks;
     private final Catalog catalog;
@@ -48,8 +52,11 @@ public final class ReadService {
         this.catalog = catalog;
         this.damage = damage;
         maxCachedPartitionBytes = PartitionReader.MAX_WHOLE_PARTITION_BLOCK_COUNT * settings.blockBytes();
-        cache = new PartitionCache(settings.partitionCacheBytes(), maxCachedPartitionBytes, settings.rangeCount());
-        loopReader = new PartitionReader(false, maxCachedPartitionBytes);
+        long blockCacheBytes = (long) (settings.partitionCacheBytes() * BLOCK_CACHE_SHARE);
+        cache = new PartitionCache(
+                settings.partitionCacheBytes() - blockCacheBytes, maxCachedPartitionBytes, settings.rangeCount());
+        loopReader =
+                new PartitionReader(new BlockCache(blockCacheBytes, settings.blockBytes()), maxCachedPartitionBytes);
     }
 
     public void read(ReadCommand command, ReadCallback callback) {
@@ -112,7 +119,7 @@ public final class ReadService {
         Memtable activeMemtable = view.memtables().getLast();
         Object version = activeMemtable.getVersion(command.key());
         PartitionReader reader =
-                idleDiskReaders.isEmpty() ? new PartitionReader(true, maxCachedPartitionBytes) : idleDiskReaders.pop();
+                idleDiskReaders.isEmpty() ? new PartitionReader(null, maxCachedPartitionBytes) : idleDiskReaders.pop();
         var read = tasks.runNow(WorkClass.READ, () -> reader.read(command, memtables, view.files(), isKnownWide));
         tasks.getLoop().requireSuccess(read.handle((result, failure) -> {
             boolean isUnchanged = catalog.isCurrent(view) && version.equals(activeMemtable.getVersion(command.key()));

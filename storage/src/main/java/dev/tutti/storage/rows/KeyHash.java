@@ -2,7 +2,7 @@ package dev.tutti.storage.rows;
 
 import dev.tutti.core.data.PartitionKey;
 
-/** The hash of a partition in hash tables and filters. The file format depends on its values. */
+/** Hashes of partitions and blocks for hash tables, filters and checksums. The file format depends on them. */
 public final class KeyHash {
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -11,6 +11,10 @@ public final class KeyHash {
     /** All bits are usable, even among the tokens of one range. */
     public static long compute(PartitionKey key) {
         return remix(key.token() + key.tableId() * MULTIPLIER);
+    }
+
+    public static long computeForBlock(long fileId, long offset) {
+        return remix(remix(fileId) + offset);
     }
 
     /** Derives an independent hash. */

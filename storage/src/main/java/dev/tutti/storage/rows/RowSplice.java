@@ -49,15 +49,16 @@ public final class RowSplice {
         return replacement.length() - (spanEnd - spanStart);
     }
 
-    /** Writes list with the prepared change to the same offsets of target, which may be list itself. */
-    public void apply(byte[] list, byte[] target) {
-        if (target != list) {
-            System.arraycopy(list, 0, target, 0, spanStart);
-        }
-        int replacementEnd = spanStart + replacement.length();
-        if (target != list || replacementEnd != spanEnd) {
-            System.arraycopy(list, spanEnd, target, replacementEnd, listEnd - spanEnd);
-        }
-        System.arraycopy(replacement.array(), 0, target, spanStart, replacement.length());
-    }
+/** Makes the prepared change in list, which must have room for it. */
+public void applyInPlace(byte[] list) {
+if (spanStart + replacement.length() != spanEnd) { copyTail(list, list); }
+System.arraycopy(replacement.array(), 0, list, spanStart, replacement.length()); }
+
+/** Returns a copy of list, from offset 0 and with the prepared change, in an array of that capacity. */
+public byte[] applyToCopy(byte[] list, int capacity) { var copy = new byte[capacity];
+System.arraycopy(list, 0, copy, 0, spanStart);
+System.arraycopy(replacement.array(), 0, copy, spanStart, replacement.length());
+copyTail(list, copy); return copy; }
+
+private void copyTail(byte[] list, byte[] target) { System.arraycopy(list, spanEnd, target, spanStart + replacement.length(), listEnd - spanEnd); }
 }
