@@ -51,6 +51,9 @@ final class WriteService implements WriteAheadLog.Applier {
     private CompletableFuture<Void> lastDiscard = CompletableFuture.completedFuture(null);
     private long flushedBytes;
 
+    /** Never read. It keeps the compiler from removing the loads of {@link #prefetch}. */
+    long prefetchSink;
+
     WriteService(
             StorageTasks tasks,
             FileSystem fileSystem,
@@ -78,6 +81,16 @@ final class WriteService implements WriteAheadLog.Applier {
 
     SortedMap<String, byte[]> getState() {
         return state;
+    }
+
+    /** Applying a write is a chain of cache misses. A short loop of independent loads lets the CPU overlap them. */
+    @Override
+    public void prefetch(List<LogRecord> records) {
+        for (int index = 0; index < records.size(); index++) {
+            if (records.get(index) instanceof LogRecord.Write(Mutation mutation)) {
+                prefetchSink += cache.prefetch(mutation.key()) + memtable.prefetch(mutation.key());
+            }
+        }
     }
 
     @Override

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteAheadLog {
     /** Receives what has become durable. */
     public interface Applier {
+        /** Announces the records that are applied next. */
+        void prefetch(List<LogRecord> records);
+
         void apply(LogRecord record);
 
         /** Runs when exactly the records below {@link #getDurablePosition} have been applied. */
@@ -184,6 +187,7 @@ public final class WriteAheadLog {
 
     private void applyBatch(Batch batch) {
         int end = Math.min(batch.records.size(), batch.appliedCount + MAX_APPLIED_PER_TASK);
+        applier.prefetch(batch.records.subList(batch.appliedCount, end));
         while (batch.appliedCount < end && failure == null) {
             int index = batch.appliedCount++;
             applier.apply(batch.records.get(index));

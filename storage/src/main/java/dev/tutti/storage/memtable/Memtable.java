@@ -51,6 +51,12 @@ public final class Memtable {
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
     }
 
+    /** Loads what {@link #apply} will probably need into the CPU's cache, and returns a value that depends on it. */
+    public long prefetch(PartitionKey key) {
+        PartitionTable table = getTable(Tokens.getRange(key.token(), tablesByRange.length()));
+        return table == null ? 0 : table.touchHomeSlot(key);
+    }
+
     /** Returns the partition as it is now, unaffected by later writes; null if it has no rows here. */
     public @Nullable RowChunks openSnapshot(PartitionKey key) {
         MemtablePartition partition = findPartition(key);

@@ -46,6 +46,11 @@ final class PartitionTable {
         }
     }
 
+    long touchHomeSlot(PartitionKey key) {
+        int slot = (int) computeTag(key) & (tags.length - 1);
+        return tags[slot] + (partitions.getPlain(slot) instanceof byte[] inline ? inline.length : 0);
+    }
+
     MemtablePartition getPartition(int slot) {
         return MemtablePartition.fromStored(Objects.requireNonNull(partitions.getAcquire(slot)));
     }

@@ -34,7 +34,8 @@ final class RowTreeEditor {
     /** Returns a copy of array, in which the row list from listStart on is merged with rows[start, end). */
     byte[] mergeRows(byte[] array, int listStart, byte[] rows, int start, int end) {
         int growth = splice.prepare(array, listStart, array.length, rows, start, end);
-        grownBytes += growth; return splice.applyToCopy(array, array.length + growth);
+        grownBytes += growth;
+        return splice.applyToCopy(array, array.length + growth);
     }
 
     RowTree createTree(byte[] rows) {

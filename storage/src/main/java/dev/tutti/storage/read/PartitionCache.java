@@ -30,9 +30,9 @@ public final class PartitionCache {
     private static final int WIDE = -1;
 
     /** An entry that outgrows its array gets one spare byte per this many. */
-private static final int GROWTH_DIVISOR = 16;
+    private static final int GROWTH_DIVISOR = 16;
 
-private static final int USE_COUNT_MASK = 3;
+    private static final int USE_COUNT_MASK = 3;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int CAPACITY_BYTES_PER_SLOT = 192;
     private static final int SLOT_BYTES = 12;
@@ -121,6 +121,13 @@ private static final int USE_COUNT_MASK = 3;
         evictExcess();
     }
 
+    /** Loads what {@link #apply} will probably need into the CPU's cache, and returns a value that depends on it. */
+    public int prefetch(PartitionKey key) {
+        int slot = getHomeSlot(computeTag(key));
+        byte[] entry = entries[slot];
+        return tags[slot] + (entry == null ? 0 : entry.length);
+    }
+
     /** Merges a write that has just become visible. */
     public void apply(Mutation mutation) {
         int slot = findSlot(mutation.key());
@@ -137,8 +144,10 @@ private static final int USE_COUNT_MASK = 3;
             return;
         }
         Bytes.putInt(entry, 0, newRowsEnd);
-if (newRowsEnd <= entry.length) { splice.applyInPlace(entry); } else {
-byte[] newEntry = splice.applyToCopy(entry, newRowsEnd + newRowsEnd / GROWTH_DIVISOR);
+        if (newRowsEnd <= entry.length) {
+            splice.applyInPlace(entry);
+        } else {
+            byte[] newEntry = splice.applyToCopy(entry, newRowsEnd + newRowsEnd / GROWTH_DIVISOR);
             entries[slot] = newEntry;
             sizeBytes += newEntry.length - entry.length;
             evictExcess();

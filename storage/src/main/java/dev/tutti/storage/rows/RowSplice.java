@@ -49,16 +49,24 @@ public final class RowSplice {
         return replacement.length() - (spanEnd - spanStart);
     }
 
-/** Makes the prepared change in list, which must have room for it. */
-public void applyInPlace(byte[] list) {
-if (spanStart + replacement.length() != spanEnd) { copyTail(list, list); }
-System.arraycopy(replacement.array(), 0, list, spanStart, replacement.length()); }
+    /** Makes the prepared change in list, which must have room for it. */
+    public void applyInPlace(byte[] list) {
+        if (spanStart + replacement.length() != spanEnd) {
+            copyTail(list, list);
+        }
+        System.arraycopy(replacement.array(), 0, list, spanStart, replacement.length());
+    }
 
-/** Returns a copy of list, from offset 0 and with the prepared change, in an array of that capacity. */
-public byte[] applyToCopy(byte[] list, int capacity) { var copy = new byte[capacity];
-System.arraycopy(list, 0, copy, 0, spanStart);
-System.arraycopy(replacement.array(), 0, copy, spanStart, replacement.length());
-copyTail(list, copy); return copy; }
+    /** Returns a copy of list, from offset 0 and with the prepared change, in an array of that capacity. */
+    public byte[] applyToCopy(byte[] list, int capacity) {
+        var copy = new byte[capacity];
+        System.arraycopy(list, 0, copy, 0, spanStart);
+        System.arraycopy(replacement.array(), 0, copy, spanStart, replacement.length());
+        copyTail(list, copy);
+        return copy;
+    }
 
-private void copyTail(byte[] list, byte[] target) { System.arraycopy(list, spanEnd, target, spanStart + replacement.length(), listEnd - spanEnd); }
+    private void copyTail(byte[] list, byte[] target) {
+        System.arraycopy(list, spanEnd, target, spanStart + replacement.length(), listEnd - spanEnd);
+    }
 }
