@@ -70,8 +70,8 @@ public final class Catalog {
         return view;
     }
 
-    public void unpin(View pinnedView) {
-        for (LiveFile source : pinnedView.files()) {
+    public void unpin(List<LiveFile> pinnedFiles) {
+        for (LiveFile source : pinnedFiles) {
             SortedFile file = source.file();
             if (--getUse(file.getId()).viewCount == 0) {
                 usesByFileId.remove(file.getId());
@@ -152,12 +152,12 @@ public final class Catalog {
                 .toList();
         view = new View(oldView.sequence() + 1, List.copyOf(memtables), files, manifest.discardSequence());
         pin();
-        unpin(oldView);
+        unpin(oldView.files());
     }
 
     /** Closes the files, each as soon as it is not pinned. No edit may be running. */
     public void close() {
-        unpin(view);
+        unpin(view.files());
         view = new View(view.sequence() + 1, List.of(), List.of(), manifest.discardSequence());
     }
 }

@@ -54,19 +54,20 @@ public final class Compactor {
     /** @param policy every write that was accepted before it was taken must be visible */
     CompletableFuture<Void> compact(List<Long> inputIds, RetentionPolicy policy) {
         View view = catalog.pin();
+        List<LiveFile> pinnedFiles = view.files();
+        long discardSequence = view.discardSequence();
         return createJob(view, inputIds, policy)
                 .run(tasks, JobKind.COMPACTION)
                 .thenCompose(outputs -> catalog.edit(
                         outputs,
                         // Discards that were committed meanwhile apply to the outputs.
-                        manifest -> manifest.addFiles(outputs, view.discardSequence())
-                                .removeFiles(inputIds),
+                        manifest -> manifest.addFiles(outputs, discardSequence).removeFiles(inputIds),
                         () -> writtenBytes += SortedFile.sumSizes(outputs)))
                 .whenComplete((_, failure) -> {
                     if (failure != null && Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
                         damage.reportBlock(damagedBlock);
                     }
-                    catalog.unpin(view);
+                    catalog.unpin(pinnedFiles);
                 });
     }
 
@@ -81,6 +82,8 @@ public final class Compactor {
                 .flatMap(source -> source.file().getSummary().tables().stream())
                 .filter(table -> !policy.isTableDropped(table.tableId()))
                 .toList();
+        List<Integer> tableIds =
+                retainedTables.stream().map(TableSummary::tableId).distinct().toList();
         long rowBytes =
                 retainedTables.stream().mapToLong(TableSummary::rowBytes).sum();
         SortedFileWriter mainWriter = store.createWriter();
@@ -90,11 +93,10 @@ public final class Compactor {
                 policy,
                 settings.rangeCount(),
                 stagedRanges.get(),
-                new ShadowedDataProbe(view.memtables(), otherFiles),
+                new ShadowedDataProbe(tableIds, view.memtables(), otherFiles),
                 mainWriter,
                 unrepairedWriter);
-        var selection = KeySelection.selectTables(
-                retainedTables.stream().map(TableSummary::tableId).toList(), settings.rangeCount());
+        var selection = KeySelection.selectTables(tableIds, settings.rangeCount());
         return new RewriteJob(
                 new MergedPartitions(FileScan.openAll(inputs, selection)),
                 sink,

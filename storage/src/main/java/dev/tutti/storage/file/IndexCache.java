@@ -34,7 +34,7 @@ final class IndexCache {
         for (int segment = 0; segment < segments.length(); segment++) {
             evict(new Slot(segments, segment));
         }
-        slots.removeIf(slot -> slot.segments() == segments);
+        slots.removeIf(slot -> slot.segments().equals(segments));
     }
 
     private void evict(Slot slot) {

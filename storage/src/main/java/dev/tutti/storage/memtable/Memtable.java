@@ -1,13 +1,16 @@
 package dev.tutti.storage.memtable;
 
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.PartitionIterator;
 import dev.tutti.storage.rows.RowChunks;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,9 @@ public final class Memtable {
 
     private final AtomicReferenceArray<@Nullable PartitionTable> tablesByRange;
     private final RowTreeEditor editor;
+    private final Long2LongHashMap minTimestampsByTable = new Long2LongHashMap(Long.MAX_VALUE);
+    private final RowCursor row = new RowCursor();
+    private final AtomCursor atom = new AtomCursor();
 
     /** The size of each partition's key and first write. */
     private long insertedBytes;
@@ -36,6 +42,7 @@ public final class Memtable {
         if (rows.length == 0) {
             return;
         }
+        lowerMinTimestamp(key.tableId(), rows);
         int range = Tokens.getRange(key.token(), tablesByRange.length());
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
@@ -49,6 +56,23 @@ public final class Memtable {
         }
         table.insertPartition(key, MemtablePartition.create(key, rows, editor));
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
+    }
+
+    private void lowerMinTimestamp(int tableId, byte[] rows) {
+        long minTimestamp = minTimestampsByTable.get(tableId);
+        for (row.reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                if (atom.timestamp() < minTimestamp) {
+                    minTimestamp = atom.timestamp();
+                    minTimestampsByTable.put(tableId, minTimestamp);
+                }
+            }
+        }
+    }
+
+    /** Returns the least timestamp written to the table, or {@link Long#MAX_VALUE}. */
+    public long getMinTimestamp(int tableId) {
+        return minTimestampsByTable.get(tableId);
     }
 
     /** Loads what {@link #apply} will probably need into the CPU's cache, and returns a value that depends on it. */

@@ -141,7 +141,7 @@ public final class ReadService {
     private void releaseDiskReader(PartitionReader reader, View view) {
         pendingDiskReadCount--;
         blockCount += reader.takeBlockCount();
-        catalog.unpin(view);
+        catalog.unpin(view.files());
         if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
             idleDiskReaders.push(reader);
         }

@@ -44,7 +44,7 @@ public final class ScanService {
                 damagedBlock -> loop.execute(() -> damage.reportBlock(damagedBlock)),
                 scannedBlockCount -> loop.execute(() -> {
                     blockCount += scannedBlockCount;
-                    catalog.unpin(view);
+                    catalog.unpin(view.files());
                 }));
     }
 
