@@ -14,8 +14,8 @@ that stall for seconds. Connections are TCP with TLS, so contacting a random pee
 | A circle with alternating racks, plus chords | Chosen. Every node is probed from both other racks. 630 B/s per node at 150 nodes, 640 at 1,000. |
 
 With fixed neighbours, retransmitting each rumor log(n) times is wasteful. Each link has a cursor into the node's change
-sequence instead, so a rumor crosses a link once, and a peer's new boot id resets the cursor. A rack loss costs 29 kB
-per node at 150 nodes and 88 kB at 1,000.
+sequence instead, so a rumor crosses a link once, and a peer's new boot id resets the cursor. A rack loss costs 33 kB
+per node at 150 nodes and 85 kB at 1,000.
 
 ## Convictions are local
 
@@ -26,7 +26,7 @@ has just started and has no opinion yet. `convictsNobodyOnItsOwnSideWhenRackPart
 
 Of Lifeguard, local health with negative acknowledgements is kept, and suspects learn of the accusation with the next
 ping. Its shrinking timeout is left out: with two probers there are hardly any independent confirmations, and a fixed 8
-ticks already meets the target, at 12.1 s for 1,000 nodes. The timeout counts ticks, not time, so a paused node convicts
+ticks already meets the target, at 11.8 s for 1,000 nodes. The timeout counts ticks, not time, so a paused node convicts
 nobody when it wakes. With 2% loss and 10% of messages delayed by up to 5 s, 20 nodes convicted nobody in 5 minutes.
 
 ## Clocks
