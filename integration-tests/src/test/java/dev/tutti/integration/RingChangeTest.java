@@ -77,6 +77,14 @@ class RingChangeTest {
             cluster.startNodes(6);
             cluster.waitUntilHealthy(4);
 
+            // Node 2 is the only other node of node 5's rack, so the move cannot complete while it is paused.
+            cluster.signalNode(2, "STOP");
+            cluster.runCommand(5, "decommission", "--no-wait").assertSuccess();
+            cluster.runCommand(1, "cancel-move", cluster.getNode(5).getAddress())
+                    .assertSuccess();
+            cluster.signalNode(2, "CONT");
+            cluster.waitUntilHealthy(4);
+
             cluster.runCommand(5, "decommission").assertSuccess("has left");
             cluster.waitForExit(5);
             cluster.runCommand(2, "decommission").assertFailure();

@@ -23,6 +23,7 @@ final class StatusPrinter {
 
     private static final List<String> MEASUREMENT_HEADERS =
             List.of("requests/s", "p99", "repair lag", "hints", "tombstones", "data");
+    private static final List<String> NO_MEASUREMENTS = Collections.nCopies(MEASUREMENT_HEADERS.size(), "-");
 
     /** Comparing lengths first puts 10.0.0.9 before 10.0.0.10. */
     private static final Comparator<MemberStatus> NODE_ORDER = Comparator.comparing(MemberStatus::rack)
@@ -78,17 +79,10 @@ final class StatusPrinter {
     private static void printRacks(ClusterStatus status, PrintWriter output) {
         var table = new TextTable(concatenate(List.of("rack", "nodes", "up", "serving"), MEASUREMENT_HEADERS));
         for (ClusterStatus.Summary rack : status.racks()) {
-            table.addRow(
-                    rack.name(),
-                    rack.nodeCount(),
-                    rack.upCount(),
-                    rack.servingCount(),
-                    formatCount(rack.requestsPerSecond()),
-                    formatMicros(rack.maxP99Micros()),
-                    formatSeconds(rack.maxRepairLagMillis() / 1e3),
-                    formatCount(rack.hintCount()),
-                    formatCount(rack.tombstoneCount()),
-                    formatBytes(rack.dataBytes()));
+            var counts = Stream.of(rack.name(), rack.nodeCount(), rack.upCount(), rack.servingCount())
+                    .map(String::valueOf)
+                    .toList();
+            table.addRow(concatenate(counts, formatMeasurements(rack)).toArray());
         }
         table.print(output);
     }
@@ -102,10 +96,23 @@ final class StatusPrinter {
         table.print(output);
     }
 
+    private static List<String> formatMeasurements(ClusterStatus.Summary rack) {
+        if (rack.upCount() == 0) {
+            return NO_MEASUREMENTS;
+        }
+        return List.of(
+                formatCount(rack.requestsPerSecond()),
+                formatMicros(rack.maxP99Micros()),
+                formatSeconds(rack.maxRepairLagMillis() / 1e3),
+                formatCount(rack.hintCount()),
+                formatCount(rack.tombstoneCount()),
+                formatBytes(rack.dataBytes()));
+    }
+
     private static List<String> formatMeasurements(MemberStatus node) {
         NodeReport report = node.report();
         if (report == null) {
-            return Collections.nCopies(MEASUREMENT_HEADERS.size(), "-");
+            return NO_MEASUREMENTS;
         }
         return List.of(
                 formatCount(report.requestsPerSecond()),

@@ -9,8 +9,6 @@ import dev.tutti.server.security.PemFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Collectors;
 
 /** Opens driver sessions for short-lived commands. */
 public final class Sessions {
@@ -51,24 +49,11 @@ public final class Sessions {
         try {
             return builder.build();
         } catch (AllNodesFailedException e) {
-            String causes = e.getAllErrors().values().stream()
-                    .flatMap(List::stream)
-                    .map(Sessions::describeRootCause)
-                    .distinct()
-                    .collect(Collectors.joining("; "));
             throw new CommandException(
-                    "cannot connect to " + contactPoint.getHostString() + ":" + contactPoint.getPort() + " (" + causes
+                    "cannot connect to " + contactPoint.getHostString() + ":" + contactPoint.getPort() + " ("
+                            + Errors.describeError(e)
                             + "). Check that the node runs, and whether it needs --credentials",
                     e);
         }
-    }
-
-    /** The driver reports a refused connection as a suppressed exception of a closed channel. */
-    private static String describeRootCause(Throwable error) {
-        if (error.getSuppressed().length > 0) {
-            return Errors.describeError(error.getSuppressed()[0]);
-        }
-        Throwable cause = error.getCause();
-        return cause == null ? Errors.describeError(error) : describeRootCause(cause);
     }
 }

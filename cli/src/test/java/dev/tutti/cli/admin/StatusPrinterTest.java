@@ -1,0 +1,67 @@
+package dev.tutti.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.NodeReport;
+import dev.tutti.server.api.NodeState;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StatusPrinterTest {
+    private static final int NODE_COUNT = 1000;
+    private static final long WATERMARK_MICROS = 5_000_000;
+    private static final NodeReport REPORT = new NodeReport(
+            NodeState.SERVING, 1, 100, 900, WATERMARK_MICROS, 3000, 0, 0, 0, 0, 0, 0, 0, List.of(), List.of());
+
+    @Test
+    void listsOnlyTheUnhealthyNodesOfLargeCluster() {
+        var output = new StringWriter();
+
+        StatusPrinter.printStatus(createStatus(1), false, new PrintWriter(output));
+
+        assertThat(output.toString())
+                .contains("999 of 1,000 nodes up", "host0", "down", "999 more nodes", "1 of 4 ranges", "10.0 min left")
+                .doesNotContain("host1");
+    }
+
+    @Test
+    void staysShortWhenManyNodesAreDown() {
+        var output = new StringWriter();
+
+        StatusPrinter.printStatus(createStatus(333), false, new PrintWriter(output));
+
+        assertThat(output.toString().lines()).hasSizeLessThan(2 * StatusPrinter.MAX_LISTED_COUNT);
+    }
+
+    @Test
+    void convergenceNeedsEveryNodesWatermark() {
+        assertThat(Statuses.isConverged(createStatus(0), Instant.ofEpochSecond(5)))
+                .isTrue();
+        assertThat(Statuses.isConverged(createStatus(0), Instant.ofEpochSecond(6)))
+                .isFalse();
+        assertThat(Statuses.isConverged(createStatus(1), Instant.ofEpochSecond(5)))
+                .isFalse();
+    }
+
+    private static ClusterStatus createStatus(int downCount) {
+        int upCount = NODE_COUNT - downCount;
+        var summary = new ClusterStatus.Summary("rack1", NODE_COUNT, upCount, upCount, 0, 0, 0, 0, 0, 0);
+        List<MemberStatus> nodes = IntStream.range(0, NODE_COUNT)
+                .mapToObj(index -> new MemberStatus(
+                        "host" + index,
+                        "rack1",
+                        "NORMAL",
+                        index >= downCount,
+                        0.003,
+                        index >= downCount ? REPORT : null))
+                .toList();
+        var move = new NodeReport.Move("zolt", 1, 4, 1024, 600);
+        return new ClusterStatus("reporter", 1, summary, List.of(summary), nodes, List.of(move), List.of());
+    }
+}

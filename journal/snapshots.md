@@ -1,0 +1,35 @@
+# Snapshots and restore
+
+## Problem
+
+A backup must come back into a different number of nodes with its timestamps and TTLs, and loading it must never undo a
+delete in a live cluster.
+
+## Options for the snapshot
+
+| Option | For | Against |
+|---|---|---|
+| Hard links to each node's sorted files, as Cassandra does | Instant, and scales with the nodes | Three copies, spread over all machines. A restore must collect and merge them, and one node's files alone may lack acknowledged writes. It ties backups to the file format |
+| Each node scans its primary ranges to a local file | One copy, at scan speed | Correct only up to the range watermark, so a dead replica blocks it; a move during the scan needs its own protocol |
+| CQL with `WRITETIME` and `TTL` | No server code | Row markers and collection elements have timestamps that it cannot read in general |
+| **Pages of atoms from QUORUM reads** | Inherits the request path's guarantee with a rack down or a move running. The node keeps no state, so a page is retried anywhere | One coordinated read per partition, and one client process |
+
+Only the last was built; the others lost on these arguments and have no measurements. It saved 900,000 rows in 7.7 s and
+restored them in 10.6 s, JVM start included, on three cold nodes of a busy machine. That is far too slow for 45 TB. The
+requests name token spans, so several machines could share the work, but no command does that yet.
+
+## Not undoing deletes
+
+The first idea was to write into existing tables and rely on the original timestamps: a tombstone shadows the old cell,
+and once it may have been purged the write is refused as backdated. That holds for DELETE, but TRUNCATE leaves no
+tombstone and makes the table young again, so its rows would return. A restore therefore writes only to tables that it
+created.
+
+It has to recognize those tables after an interruption. A state file beside the snapshot would need a writable backup,
+and could describe another cluster. The table's comment names the snapshot instead, and every page is checked against it.
+
+A table with a short `gc_grace_seconds` would start refusing the old timestamps in mid-restore, so the tables have a grace
+period of one year until the restore completes.
+
+Column ids are never reused, so a table that had a column dropped gets other ids when it is created again. The import
+maps ids by name. Roles are restored only on request, because creating a dropped role would undo that delete too.
