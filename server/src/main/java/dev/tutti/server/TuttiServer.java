@@ -233,7 +233,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 stopSignal.reportFailure(failure);
             }
         });
-        if (configuration.node().warmUpTimeoutNanos() > 0 && isClusterBusy(services.dataNode())) {
+        boolean needsWarmUp = WarmUp.isEnabled(configuration) && isClusterBusy(services.dataNode());
+        // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
+        if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && needsWarmUp) {
             var _ = WarmUp.run(
                     configuration,
                     dataDirectory.getPath().resolve("warm-up"),
@@ -241,7 +243,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
-        var _ = stopSignal.awaitCompletion(services.dataNode().waitUntilReadable());
+
         openClientPort(services);
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             stack.getTls().reloadCertificates();

@@ -118,7 +118,7 @@ final class NodeMetrics {
         addCounter("hedged_reads", "Reads sent to a further replica", sumRequests(RequestStatistics::hedgedReadCount));
         addCounter("read_repairs", "Replicas that a read repaired", sumRequests(RequestStatistics::repairedReadCount));
         addGauge("hint_bytes", "Memory held by undelivered hints", sumRequests(RequestStatistics::hintBytes));
-        addCounter("hints_stored", "Writes kept for a replica", sumRequests(RequestStatistics::storedHintCount));
+        addGauge("hints", "Partitions with undelivered hints", sumRequests(RequestStatistics::storedHintCount));
         addCounter("hints_delivered", "Hints delivered", sumRequests(RequestStatistics::deliveredHintCount));
         addCounter("hints_dropped", "Hints left to anti-entropy", sumRequests(RequestStatistics::droppedHintCount));
     }

@@ -54,10 +54,11 @@ public final class NodeMonitor {
         this.server = server;
     }
 
-    /** Starts to measure requests, and to answer the other nodes. */
+    /** Starts to measure requests, to log changes, and to answer the other nodes. */
     public void start() {
         loop.execute(() -> {
             requests.start();
+            ClusterEventLog.start(loop, node.getCluster());
             node.getControlRpc().register(GET_REPORT, (_, _) -> getNodeReport());
         });
     }

@@ -39,9 +39,7 @@ record NodeSnapshot(
     }
 
     long getHintCount() {
-        return sumShards(shard -> shard.requests().storedHintCount()
-                - shard.requests().deliveredHintCount()
-                - shard.requests().droppedHintCount());
+        return sumShards(shard -> shard.requests().storedHintCount());
     }
 
     int getUnreadyRangeCount() {

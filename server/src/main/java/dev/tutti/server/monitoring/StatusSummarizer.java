@@ -70,7 +70,7 @@ public final class StatusSummarizer {
             }
         }
         return addressesByWarning.entrySet().stream()
-                .map(entry -> abbreviate(entry.getValue()) + ": " + entry.getKey())
+                .map(entry -> abbreviate(entry.getValue(), MAX_ADDRESSES_PER_WARNING) + ": " + entry.getKey())
                 .toList();
     }
 
@@ -86,9 +86,9 @@ public final class StatusSummarizer {
                                 + " or remove it (`tutti remove-node`)");
     }
 
-    private static String abbreviate(List<String> addresses) {
-        int omittedCount = addresses.size() - MAX_ADDRESSES_PER_WARNING;
-        return addresses.stream().limit(MAX_ADDRESSES_PER_WARNING).collect(Collectors.joining(", "))
+    static String abbreviate(List<String> addresses, int maxCount) {
+        int omittedCount = addresses.size() - maxCount;
+        return addresses.stream().limit(maxCount).collect(Collectors.joining(", "))
                 + (omittedCount > 0 ? " and " + omittedCount + " more" : "");
     }
 }

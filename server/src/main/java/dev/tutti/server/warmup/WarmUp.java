@@ -30,6 +30,12 @@ public final class WarmUp {
 
     private WarmUp() {}
 
+    /** On one processor, the compiler and the real replica leave the scratch cluster too little time to start. */
+    public static boolean isEnabled(Configuration configuration) {
+        return configuration.node().warmUpTimeoutNanos() > 0
+                && Runtime.getRuntime().availableProcessors() > 1;
+    }
+
     /**
      * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
      *
