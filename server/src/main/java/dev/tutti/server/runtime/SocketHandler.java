@@ -19,10 +19,12 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
 
     protected final NettyEventLoop loop;
     protected final Channel channel;
+    private final SocketWriter writer;
 
     protected SocketHandler(NettyEventLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
+        writer = new SocketWriter(loop, channel);
     }
 
     /** Consumes input, which is released afterwards. */
@@ -33,8 +35,7 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
 
     /** Returns the bytes that the kernel has not accepted yet. */
     protected final long getUnsentBytes() {
-        var outboundBuffer = channel.unsafe().outboundBuffer();
-        return outboundBuffer == null ? 0 : outboundBuffer.totalPendingWriteBytes();
+        return writer.getUnsentBytes();
     }
 
     /** Writes output to the socket in one system call, and empties it. */
@@ -42,7 +43,12 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = channel.alloc().directBuffer(output.length());
         buffer.writeBytes(output.array(), 0, output.length());
         output.clear();
-        var _ = channel.writeAndFlush(buffer, channel.voidPromise());
+        writer.write(buffer);
+    }
+
+    /** Closes the socket once everything written so far has reached the kernel. */
+    protected final void closeAfterWrites() {
+        writer.closeAfterWrites();
     }
 
     /** Appends all of input to target. */
