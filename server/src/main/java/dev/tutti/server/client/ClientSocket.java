@@ -9,7 +9,9 @@ import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.SocketHandler;
 import dev.tutti.server.runtime.Sockets;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
@@ -118,7 +120,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             output = null;
         }
         if (isClosing) {
-            closeAfterWrites();
+            var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
         }
     }
 

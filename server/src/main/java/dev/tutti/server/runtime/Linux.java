@@ -39,7 +39,6 @@ final class Linux {
     /** Linked on first use, so that other systems never look the symbols up. */
     private static final class Functions {
         static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
-        static final MethodHandle DUP = link("dup", JAVA_INT, JAVA_INT);
         static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle PREADV2 =
@@ -65,15 +64,6 @@ final class Linux {
             return descriptor;
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call open", e);
-        }
-    }
-
-    /** Returns a second descriptor of the same open file, or a negative value on failure. */
-    static int duplicateDescriptor(int descriptor) {
-        try {
-            return (int) Functions.DUP.invokeExact(descriptor);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call dup", e);
         }
     }
 

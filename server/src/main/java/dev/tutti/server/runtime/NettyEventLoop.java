@@ -18,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on its own thread. One iteration polls the sockets and runs the due timers, then the queued tasks, then
@@ -30,7 +29,6 @@ public final class NettyEventLoop implements EventLoop {
     private static final long TASK_BUDGET_NANOS = 100_000;
 
     private static final int MAX_FOREIGN_TASKS_PER_ITERATION = 4096;
-    private static final int MIN_BUSY_FLUSH_COUNT = 2;
     private static final Clock CLOCK = new SystemClock();
 
     private final Thread thread;
@@ -45,18 +43,11 @@ public final class NettyEventLoop implements EventLoop {
     private final ArrayDeque<Runnable> localTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> afterBatchTasks = new ArrayDeque<>();
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
-    private final @Nullable SendThread sendThread;
-    private boolean isBusy;
     private volatile boolean isStopped;
 
     /** @param failureListener told, on the loop, of the exception that stopped it */
-    NettyEventLoop(
-            String name,
-            boolean hasSendThread,
-            Function<WorkClass, Executor> workers,
-            Consumer<Throwable> failureListener) {
+    NettyEventLoop(String name, Function<WorkClass, Executor> workers, Consumer<Throwable> failureListener) {
         this.workers = workers;
-        sendThread = hasSendThread ? new SendThread(name + "-send", failureListener) : null;
         this.failureListener = failureListener;
         thread = new FastThreadLocalThread(this::runUntilStopped, name);
         thread.setDaemon(true);
@@ -69,9 +60,6 @@ public final class NettyEventLoop implements EventLoop {
     }
 
     void start() {
-        if (sendThread != null) {
-            sendThread.start();
-        }
         thread.start();
     }
 
@@ -83,19 +71,6 @@ public final class NettyEventLoop implements EventLoop {
 
     void awaitStop() throws InterruptedException {
         thread.join();
-        if (sendThread != null) {
-            sendThread.stop();
-        }
-    }
-
-    @Nullable
-    SendThread getSendThread() {
-        return sendThread;
-    }
-
-    /** Returns whether the latest iteration had so many sockets to write that waking another thread pays. */
-    boolean isBusy() {
-        return isBusy;
     }
 
     ManualIoEventLoop getIoLoop() {
@@ -194,7 +169,6 @@ public final class NettyEventLoop implements EventLoop {
             runTasks(localTasks, localTasks.size());
             runTasks(afterBatchTasks, Integer.MAX_VALUE);
         } while (!localTasks.isEmpty() && System.nanoTime() - startNanos < TASK_BUDGET_NANOS);
-        isBusy = flushes.size() >= MIN_BUSY_FLUSH_COUNT;
         while (!flushes.isEmpty()) {
             runTasks(flushes, Integer.MAX_VALUE);
             runTasks(afterBatchTasks, Integer.MAX_VALUE);

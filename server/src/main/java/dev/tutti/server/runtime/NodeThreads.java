@@ -9,7 +9,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -32,19 +31,18 @@ public final class NodeThreads implements AutoCloseable {
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
         Executor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
-        boolean hasSpareProcessors = Runtime.getRuntime().availableProcessors() >= 2 * shardCount;
-        BiFunction<String, Boolean, NettyEventLoop> createLoop = (name, hasSendThread) -> {
+        Function<String, NettyEventLoop> createLoop = name -> {
             Executor logThread = createPool(namePrefix + "-log-" + name + "-", 1, false);
             Function<WorkClass, Executor> workers = workClass -> switch (workClass) {
                 case LOG -> logThread;
                 case READ -> readPool;
                 case BACKGROUND -> backgroundPool;
             };
-            return new NettyEventLoop(namePrefix + "-" + name, hasSendThread, workers, failureListener);
+            return new NettyEventLoop(namePrefix + "-" + name, workers, failureListener);
         };
-        controlLoop = createLoop.apply("control", false);
+        controlLoop = createLoop.apply("control");
         shardLoops = IntStream.range(0, shardCount)
-                .mapToObj(shard -> createLoop.apply("shard-" + shard, hasSpareProcessors))
+                .mapToObj(shard -> createLoop.apply("shard-" + shard))
                 .toList();
         allLoops.add(controlLoop);
         allLoops.addAll(shardLoops);

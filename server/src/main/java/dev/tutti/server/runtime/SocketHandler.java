@@ -19,12 +19,10 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
 
     protected final NettyEventLoop loop;
     protected final Channel channel;
-    private final SocketWriter writer;
 
     protected SocketHandler(NettyEventLoop loop, Channel channel) {
         this.loop = loop;
         this.channel = channel;
-        writer = new SocketWriter(loop, channel);
     }
 
     /** Consumes input, which is released afterwards. */
@@ -35,7 +33,8 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
 
     /** Returns the bytes that the kernel has not accepted yet. */
     protected final long getUnsentBytes() {
-        return writer.getUnsentBytes();
+        var outboundBuffer = channel.unsafe().outboundBuffer();
+        return outboundBuffer == null ? 0 : outboundBuffer.totalPendingWriteBytes();
     }
 
     /** Writes output to the socket in one system call, and empties it. */
@@ -43,12 +42,7 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
         ByteBuf buffer = channel.alloc().directBuffer(output.length());
         buffer.writeBytes(output.array(), 0, output.length());
         output.clear();
-        writer.write(buffer);
-    }
-
-    /** Closes the socket once everything written so far has reached the kernel. */
-    protected final void closeAfterWrites() {
-        writer.closeAfterWrites();
+        var _ = channel.writeAndFlush(buffer, channel.voidPromise());
     }
 
     /** Appends all of input to target. */
