@@ -31,7 +31,7 @@ final class RetentionSink implements RowSink {
     private final @Nullable SortedFileWriter unrepairedWriter;
     private final RowFilter filter = new RowFilter();
     private final Predicate<AtomCursor> belongsToMainFile = this::belongsToMainFile;
-    private final Predicate<AtomCursor> isUnrepaired = atom -> atom.stamp() > this.watermark;
+    private final Predicate<AtomCursor> isUnrepaired = this::isUnrepaired;
 
     /** For the current table: 1 if the column is dropped, 0 if not. */
     private final Int2IntHashMap droppedColumns = new Int2IntHashMap(UNKNOWN);
@@ -95,8 +95,12 @@ final class RetentionSink implements RowSink {
         minOutsideTimestamp = OptionalLong.empty();
     }
 
+    private boolean isUnrepaired(AtomCursor atom) {
+        return atom.stamp() > watermark;
+    }
+
     private boolean belongsToMainFile(AtomCursor atom) {
-        if (atom.stamp() > watermark) {
+        if (isUnrepaired(atom)) {
             hasUnrepairedAtom = true;
             return unrepairedWriter == null;
         }

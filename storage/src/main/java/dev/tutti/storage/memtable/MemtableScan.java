@@ -9,6 +9,7 @@ import dev.tutti.storage.rows.RowChunks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ final class MemtableScan implements PartitionIterator {
     private final RowCursor row = new RowCursor();
 
     /** For each table, the ranges in which it has partitions that are not sorted yet. */
-    private @Nullable TreeMap<Integer, BitSet> pendingRanges;
+    private @Nullable NavigableMap<Integer, BitSet> pendingRanges;
 
     /** In descending order. */
     private final List<Entry> sortedEntries = new ArrayList<>();
@@ -71,7 +72,7 @@ final class MemtableScan implements PartitionIterator {
         return true;
     }
 
-    private TreeMap<Integer, BitSet> findOccupiedRanges() {
+    private NavigableMap<Integer, BitSet> findOccupiedRanges() {
         var rangesByTable = new TreeMap<Integer, BitSet>();
         selection.getRanges().stream().forEach(range -> {
             PartitionTable table = memtable.getTable(range);

@@ -21,7 +21,7 @@ public final class MergedPartitions implements PartitionIterator {
     private final MergedRows rows = new MergedRows();
     private final PartitionTombstones tombstones = new PartitionTombstones();
     private final RowFilter shadowFilter = new RowFilter();
-    private final Predicate<AtomCursor> isUnshadowed = atom -> atom.timestamp() > this.deletionTimestamp;
+    private final Predicate<AtomCursor> isUnshadowed = this::isUnshadowed;
     private long deletionTimestamp;
     private RowCursor row = new RowCursor();
 
@@ -68,6 +68,10 @@ public final class MergedPartitions implements PartitionIterator {
             }
         }
         return false;
+    }
+
+    private boolean isUnshadowed(AtomCursor atom) {
+        return atom.timestamp() > deletionTimestamp;
     }
 
     @Override
