@@ -27,11 +27,16 @@ record CommandResult(int exitCode, String output) {
         return new CommandResult(exitCode, output.toString());
     }
 
-    /** Runs a process, in which {@code bin/tutti} uses this JVM's classes. */
+    /** Makes {@code bin/tutti} in that process use this JVM's classes instead of building. */
+    static ProcessBuilder useTestClasses(ProcessBuilder builder) {
+        builder.environment().put("TUTTI_CLASSPATH", System.getProperty("java.class.path"));
+        return builder;
+    }
+
     static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
         Path outputFile = Files.createTempFile("tutti-test", ".out");
-        builder.environment().put("TUTTI_CLASSPATH", System.getProperty("java.class.path"));
-        Process process = builder.redirectErrorStream(true)
+        Process process = useTestClasses(builder)
+                .redirectErrorStream(true)
                 .redirectOutput(outputFile.toFile())
                 .start();
         try {
