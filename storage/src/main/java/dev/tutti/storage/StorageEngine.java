@@ -45,7 +45,7 @@ public interface StorageEngine {
     /** Returns a copy of the durable values whose keys start with prefix. */
     SortedMap<String, byte[]> listState(String prefix);
 
-    /** Reads the partition as it is now. The callback runs inline unless the read needs the disk. */
+    /** Reads the partition as it is now. The callback runs inline unless the read needs the disk or is long. */
     void read(ReadCommand command, ReadCallback callback);
 
     /**

@@ -9,7 +9,7 @@ package dev.tutti.storage;
  * @param compactionDebtBytes the size of the files that are being merged or are due to be
  * @param tombstoneCount rows in files that hold a tombstone or an expiring cell
  * @param writtenBytes the logged size of accepted writes
- * @param diskReadCount reads that left the loop to wait for the disk
+ * @param diskReadCount reads that left the loop because they needed the disk or were long
  * @param readBlockCount data blocks read by reads
  * @param scannedBlockCount data blocks read by closed scanners
  */

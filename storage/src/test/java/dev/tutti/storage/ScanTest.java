@@ -13,6 +13,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -95,6 +96,19 @@ class ScanTest {
         assertThat(result.boundary()).isNotNull();
         assertThat(fixture.engine.getStatistics().readBlockCount() - initialCount)
                 .isLessThan(5);
+    }
+
+    @Test
+    void movesReadThroughManyTombstonesOffTheLoop() {
+        fixture.disk.setCacheMissProbability(0);
+        var rows = new ArrayList<Mutation>();
+        IntStream.range(0, 3000)
+                .forEach(row -> rows.add(TestMutations.createDelete(KEY, TestMutations.createRowKey(row), 1)));
+        rows.add(createInsert(KEY, 3000, 2));
+        fixture.await(fixture.stage(rows).commit());
+
+        assertThat(fixture.readTimestamps(KEY)).containsExactly(2L);
+        assertThat(fixture.engine.getStatistics().diskReadCount()).isEqualTo(1);
     }
 
     @Test

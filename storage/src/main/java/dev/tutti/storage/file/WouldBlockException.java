@@ -1,10 +1,10 @@
 package dev.tutti.storage.file;
 
-/** A non-blocking read needs the disk. It has no stack trace, since it is expected and is always caught. */
+/** A read on the loop needs the disk or takes too long. It is expected and always caught, so it has no stack trace. */
 public final class WouldBlockException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    WouldBlockException() {
-        super("block is not in memory", null, false, false);
+    public WouldBlockException() {
+        super("read must leave the loop", null, false, false);
     }
 }

@@ -10,6 +10,7 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.FilePartition;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.WouldBlockException;
 import dev.tutti.storage.rows.MergedRows;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.rows.SliceIterator;
@@ -19,11 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a read by merging memtables and files. Throws {@link dev.tutti.storage.file.DamagedBlockException}, and
- * {@link dev.tutti.storage.file.WouldBlockException} if it may not block. Reusable; not thread-safe.
+ * {@link WouldBlockException} if it may not block. Reusable; not thread-safe.
  */
 final class PartitionReader {
     /** A partition of more blocks is read slice by slice, and is not cached. */
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
+
+    /** A read that merges more rows, such as one through many tombstones, starts over on a read thread. */
+    private static final int MAX_LOOP_ROW_COUNT = 1024;
 
     private final @Nullable BlockCache loopCache;
     private final int maxWholePartitionBytes;
@@ -34,6 +38,7 @@ final class PartitionReader {
     private final ByteWriter wholePartition = new ByteWriter();
     private List<RowChunks> memtablePartitions = List.of();
     private boolean hasWholePartition;
+    private int mergedRowCount;
     private long takenBlockCount;
 
     /** @param loopCache null off the loop, where reads may block */
@@ -103,17 +108,25 @@ final class PartitionReader {
 
     private ReadResult readSlices(ReadCommand command) {
         builder.begin(command);
-        for (beginMerge(SliceIterator.HEADER, false); rows.nextRow(); ) {
+        mergedRowCount = 0;
+        for (beginMerge(SliceIterator.HEADER, false); nextRow(); ) {
             builder.addHeaderRow(rows.getRow());
         }
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
-            for (beginMerge(slice, command.isReversed()); rows.nextRow(); ) {
+            for (beginMerge(slice, command.isReversed()); nextRow(); ) {
                 if (!builder.addRegularRow(rows.getRow())) {
                     return builder.finish();
                 }
             }
         }
         return builder.finish();
+    }
+
+    private boolean nextRow() {
+        if (loopCache != null && ++mergedRowCount > MAX_LOOP_ROW_COUNT) {
+            throw new WouldBlockException();
+        }
+        return rows.nextRow();
     }
 
     private void beginMerge(RowSlice slice, boolean isReversed) {
