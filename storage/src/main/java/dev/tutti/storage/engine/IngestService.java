@@ -144,6 +144,7 @@ final class IngestService {
             return catalog.edit(files, manifest -> manifest.addFiles(files, manifest.discardSequence()), () -> {
                 ingestedBytes += files.getFirst().getSizeBytes();
                 cache.invalidate(files.getFirst().getRanges());
+                openIngests.remove(this);
                 commitListener.run();
             });
         }
