@@ -26,6 +26,11 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     /** Responses to requests that were already admitted may exceed maxOutputBytes by this factor. */
     private static final int MAX_OUTPUT_OVERSHOOT_FACTOR = 128;
 
+    /** Above these shares of the socket buffers in use, a connection may have no overshoot, and then no backlog. */
+    private static final double NO_OVERSHOOT_BUFFER_SHARE = 0.4;
+
+    private static final double NO_BACKLOG_BUFFER_SHARE = 0.7;
+
     /** Large output goes to the socket before the iteration ends, so that backpressure notices it. */
     private static final int MAX_BUFFERED_BYTES = 256 << 10;
 
@@ -141,8 +146,8 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             return false;
         }
         double usedShare = Sockets.getUsedBufferShare();
-        int factor = usedShare < 0.4 ? MAX_OUTPUT_OVERSHOOT_FACTOR : usedShare < 0.7 ? 1 : 0;
-        return unsentBytes > (long) factor * settings.maxOutputBytes();
+        int factor = usedShare < NO_OVERSHOOT_BUFFER_SHARE ? MAX_OUTPUT_OVERSHOOT_FACTOR : 1;
+        return usedShare > NO_BACKLOG_BUFFER_SHARE || unsentBytes > (long) factor * settings.maxOutputBytes();
     }
 
     @Override

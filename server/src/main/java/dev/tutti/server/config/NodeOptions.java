@@ -58,6 +58,9 @@ public record NodeOptions(
 
     /** Returns the canonical IP literal of host; key names the value in the exception. */
     public static String resolveAddress(String key, String host) {
+        if (host.isBlank()) {
+            throw new IllegalArgumentException(key + " has an empty address");
+        }
         try {
             InetAddress address = InetAddress.getByName(host);
             if (address.isAnyLocalAddress()) {

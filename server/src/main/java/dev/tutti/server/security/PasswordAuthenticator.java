@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.server.config.ConfigurationException;
-import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.security.NodeCredentials.Account;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,13 +29,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks passwords on one low-priority thread, so that logins cannot take CPU time from requests. A successful check
- * is remembered, so a fleet of clients that reconnects costs one slow hash per role.
+ * Checks passwords on one thread, off the event loops. A successful check is remembered, so a fleet of clients that
+ * reconnects costs one slow hash per role.
  */
 public final class PasswordAuthenticator implements Authenticator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PasswordAuthenticator.class);
     private static final int MAX_QUEUED_HASHES = 32;
     private static final int MAX_REMEMBERED_CHECKS = 1024;
+
+    /** After a mismatch, the thread pauses for this multiple of the hash's time, so guessing gets a quarter of a core. */
+    private static final int MISMATCH_PAUSE_FACTOR = 3;
+
     private static final String MAC_ALGORITHM = "HmacSHA256";
 
     /** Well-formed, as slow as a role's hash, and without a known password. */
@@ -50,7 +53,7 @@ public final class PasswordAuthenticator implements Authenticator {
             1,
             TimeUnit.MINUTES,
             new ArrayBlockingQueue<>(MAX_QUEUED_HASHES),
-            NodeThreads.createThreadFactory("tutti-password-", true));
+            Thread.ofPlatform().daemon().name("tutti-password").factory());
 
     /** Keyed by a MAC under a key of this process. A null value is a mismatch, which the cache does not keep. */
     private final AsyncCache<String, Boolean> checks =
@@ -101,13 +104,24 @@ public final class PasswordAuthenticator implements Authenticator {
         LoginResult success = isAdministrator ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : LoginResult.ACCEPTED;
         return checks.get(
                         computeMac(hash + "$" + password),
-                        (_, _) -> submitHashing(() -> PasswordHash.matches(password, hash) ? true : null))
+                        (_, _) -> submitHashing(() -> checkWithPenalty(password, hash) ? true : null))
                 .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
     }
 
     @Override
     public CompletableFuture<String> hashPassword(String password) {
         return submitHashing(() -> PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
+    }
+
+    private static boolean checkWithPenalty(String password, String hash) {
+        long startNanos = System.nanoTime();
+        boolean isMatch = PasswordHash.matches(password, hash);
+        try {
+            TimeUnit.NANOSECONDS.sleep(isMatch ? 0 : MISMATCH_PAUSE_FACTOR * (System.nanoTime() - startNanos));
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        return isMatch;
     }
 
     private <T> CompletableFuture<T> submitHashing(Supplier<T> computation) {

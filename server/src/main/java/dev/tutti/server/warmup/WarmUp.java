@@ -52,7 +52,7 @@ public final class WarmUp {
                     runLoad(load, () -> isCancelled.getAsBoolean() || System.nanoTime() - startNanos > timeoutNanos);
             LOGGER.info("Warmed up with {} requests, after {} ms of setup", requestCount, setupMillis);
             return requestCount;
-        } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException e) {
+        } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first requests will be slow: {}", e.toString());
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

@@ -61,6 +61,7 @@ class ConfigurationTest {
             cluster.range_count     | 100     | must be a power of two
             listen_address          | 0.0.0.0 | one address that peers can reach
             rack                    | ''      | non-empty
+            seeds                   | ,::1    | seeds has an empty address
             """)
     void namesTheCauseOfAnInvalidSetting(String key, String value, String expectedMessage) {
         assertThatThrownBy(() -> Configuration.load(null, Map.of(key, value)))
