@@ -68,7 +68,7 @@ public final class SeededRun {
         var faults = new FaultSchedule(cluster);
         // A scan finds damage early, so half of the runs go without.
         boolean inspectsReplicas = random.nextBoolean();
-        for (int stepCount = random.nextInt(6, 30); stepCount > 0; stepCount--) {
+        for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
             simulation.runFor(INSPECTION_INTERVAL);
             if (inspectsReplicas) {
                 recovery.checkWatermarks();
@@ -84,6 +84,11 @@ public final class SeededRun {
         history.check();
         recovery.requireWritesThroughEveryNode();
         recovery.requirePurge();
+        if (faults.restoreBackup()) {
+            workload.start();
+            simulation.runFor(Duration.ofMillis(random.nextInt(1_500)));
+            workload.stop();
+        }
         recovery.restartAllNodes();
         recovery.requireConvergence();
         recovery.readAllPartitions();

@@ -1,7 +1,9 @@
 package dev.tutti.core.simulation;
 
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +22,16 @@ public final class SimulatedNetwork {
     private static final long MAX_LATENCY_NANOS = 500_000;
 
     public record Message(Endpoint sender, Endpoint target, MessageType type, byte[] payload) {
+        /** Returns the name of the method that an RPC request calls, or the empty string for any other message. */
+        public String getRpcMethod() {
+            if (type != MessageType.RPC_REQUEST) {
+                return "";
+            }
+            var input = new ByteReader(payload);
+            input.skip(Long.BYTES);
+            return new String(input.readSizedBytes(), StandardCharsets.UTF_8);
+        }
+
         public boolean isLocal() {
             return sender.address().equals(target.address());
         }

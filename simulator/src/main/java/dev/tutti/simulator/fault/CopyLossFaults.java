@@ -27,6 +27,8 @@ final class CopyLossFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyLossFaults.class);
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
 
+    private record Backup(SimulatedNode node, long diskId, SimulatedDisk.Image image) {}
+
     private final SimulatedCluster cluster;
     private final History history;
     private final FaultTimer timer;
@@ -34,6 +36,7 @@ final class CopyLossFaults {
     private final OperatorActions operator;
     private final RandomGenerator random;
     private boolean isCopyLost;
+    private @Nullable Backup backup;
     private @Nullable SimulatedNode corruptNode;
 
     CopyLossFaults(SimulatedCluster cluster, FaultTimer timer, Supervisor supervisor, OperatorActions operator) {
@@ -72,15 +75,35 @@ final class CopyLossFaults {
     void restoreOldDisk() {
         drawVictim().ifPresent(node -> {
             LOGGER.info("copying the disk of {}", node);
-            SimulatedDisk disk = node.getMachine().getDisk();
-            SimulatedDisk.Image image = disk.createImage();
-            timer.runLater(() -> {
-                LOGGER.info("restoring the old disk of {}", node);
-                node.getMachine().losePower();
-                disk.restore(image);
-                awaitRecovery();
-            });
+            SimulatedDisk.Image image = node.getMachine().getDisk().createImage();
+            timer.runLater(() -> restoreImage(node, image));
         });
+    }
+
+    /** Copies one disk per run, for {@link #restoreBackup}. */
+    void backUpDisk() {
+        cluster.drawNode(node -> backup == null && node.isServing() && !node.isLeaving())
+                .ifPresent(node -> backup = new Backup(
+                        node, node.getDiskId(), node.getMachine().getDisk().createImage()));
+    }
+
+    /** Restores the copy unless another copy is lost, or its disk is no longer a member's. Returns whether it did. */
+    boolean restoreBackup() {
+        Backup restored = backup;
+        if (restored == null || isCopyLost || cluster.getLatestMetadata().getNodeByDiskId(restored.diskId()) == null) {
+            return false;
+        }
+        isCopyLost = true;
+        history.recordCopyLoss();
+        restoreImage(restored.node(), restored.image());
+        return true;
+    }
+
+    private void restoreImage(SimulatedNode node, SimulatedDisk.Image image) {
+        LOGGER.info("restoring the old disk of {}", node);
+        node.getMachine().losePower();
+        node.getMachine().getDisk().restore(image);
+        awaitRecovery();
     }
 
     /** Nothing bounds the time until damage is found, so the first victim stays the only one for the whole run. */

@@ -21,6 +21,7 @@ public final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final FaultTimer timer;
+    private final CopyLossFaults losses;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final double enablingProbability;
     private final long meanIntervalNanos;
@@ -53,11 +54,15 @@ public final class FaultSchedule {
         enableSome(operator::flushNode, operator::repairNode, operator::changeGracePeriod);
         enableSome(operator::joinNodes, operator::decommissionNode, operator::cancelDecommission);
         enableSome(operator::changeReplicationFactor);
+        enableSome(
+                combine(selective::withholdMetadata, operator::changeReplicationFactor),
+                combine(selective::withholdMetadata, operator::joinNodes));
         if (random.nextInt(3) == 0) {
             enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
         }
+        losses = new CopyLossFaults(cluster, timer, supervisor, operator);
         if (isRedundant) {
-            var losses = new CopyLossFaults(cluster, timer, supervisor, operator);
+            enableSome(losses::backUpDisk);
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
         }
@@ -69,6 +74,18 @@ public final class FaultSchedule {
         isHealed = true;
         timer.heal();
         cluster.getSimulation().getNetwork().setConditions(NetworkConditions.RELIABLE);
+    }
+
+    /** Restores a disk from a copy taken during the faults, if the fault model allows. Returns whether it did. */
+    public boolean restoreBackup() {
+        return losses.restoreBackup();
+    }
+
+    private static Runnable combine(Runnable first, Runnable second) {
+        return () -> {
+            first.run();
+            second.run();
+        };
     }
 
     private void enableSome(Runnable... faults) {

@@ -4,6 +4,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,12 +25,14 @@ final class SelectiveNetworkFaults {
         READS,
         /** Rounds, transfers and hints. */
         BACKGROUND,
-        /** Gossip and metadata. */
-        CONTROL;
+        /** Gossip, Paxos and admission. */
+        CONTROL,
+        /** The spreading of decided epochs. */
+        METADATA;
 
         static Traffic of(Message message) {
             if (message.target().shard() == Endpoint.CONTROL_SHARD) {
-                return CONTROL;
+                return message.getRpcMethod().startsWith("metadata.") ? METADATA : CONTROL;
             }
             return switch (message.type()) {
                 case WRITE_REQUEST, WRITE_RESPONSE -> WRITES;
@@ -71,14 +74,30 @@ final class SelectiveNetworkFaults {
         addRule(Duration.ofMillis(random.nextInt(1, MAX_DELAY_MILLIS)));
     }
 
+    /** Keeps one node from learning new epochs while it stays alive and coordinates, and loses some of its writes. */
+    void withholdMetadata() {
+        cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> {
+            List<String> addresses = List.of(node.getAddress());
+            List<String> allAddresses = cluster.drawAddresses(1);
+            applyRules(
+                    new Rule(Traffic.METADATA, addresses, allAddresses, Duration.ZERO),
+                    new Rule(Traffic.METADATA, allAddresses, addresses, Duration.ZERO),
+                    new Rule(Traffic.WRITES, addresses, cluster.drawAddresses(0.3), Duration.ZERO));
+        });
+    }
+
     private void addRule(Duration maxDelay) {
         Traffic traffic = Traffic.values()[random.nextInt(Traffic.values().length)];
-        var rule = new Rule(traffic, drawAddresses(), drawAddresses(), maxDelay);
-        LOGGER.info("applying {}", rule);
-        rules.add(rule);
+        applyRules(new Rule(traffic, drawAddresses(), drawAddresses(), maxDelay));
+    }
+
+    private void applyRules(Rule... newRules) {
+        List<Rule> appliedRules = List.of(newRules);
+        LOGGER.info("applying {}", appliedRules);
+        rules.addAll(appliedRules);
         timer.runLater(() -> {
-            LOGGER.info("removing {}", rule);
-            rules.remove(rule);
+            LOGGER.info("removing {}", appliedRules);
+            appliedRules.forEach(rules::remove);
         });
     }
 

@@ -22,7 +22,6 @@ import dev.tutti.simulator.workload.Client;
 import dev.tutti.simulator.workload.Workload;
 import dev.tutti.storage.StorageException;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -214,11 +213,7 @@ final class Scenario {
                             .noneMatch(node ->
                                     node.getAddress().equals(message.target().address()));
         }
-        if (message.type() != MessageType.RPC_REQUEST) {
-            return false;
-        }
-        byte[] payload = message.payload();
-        String method = new String(payload, Long.BYTES + 1, payload[Long.BYTES], StandardCharsets.UTF_8);
+        String method = message.getRpcMethod();
         return (areHintsPaused && method.startsWith("hints.")) || (isRepairPaused && method.startsWith("round"));
     }
 
