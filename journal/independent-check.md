@@ -1,0 +1,72 @@
+# The independent fault check
+
+## Problem
+
+The simulator shares its authors' assumptions, and one machine cannot lose power while its clients keep running. This
+check was run by an operator who read the mission and `docs/`, but not the server's source, on separate machines.
+
+## Promises, and how each is judged
+
+| Promise | Source | Judged by |
+|---|---|---|
+| A QUORUM write survives crashes and restarts | Mission | `LOST_WRITE`, after power losses that drop unsynced writes |
+| A write at ONE survives unless its disk is lost | Guarantees | The `intact` history, judged without `--disk-lost` |
+| A QUORUM read sees earlier QUORUM writes and never goes backwards | Mission, guarantees | `STALE_READ`, `NON_MONOTONIC_READ` |
+| One deterministic winner ends on every copy | Mission | Final reads through each replica, and `tutti verify` |
+| A delete never reappears | Mission | `UNDONE_DELETE`, with a 30 s grace period and a longer outage |
+| No false acknowledgement | Mission | `FALSE_ACKNOWLEDGEMENT` in six known outages; a client that reaches one rack must succeed at ONE only |
+| A refused write never appears | Guarantees | `REFUSED_WRITE_VISIBLE` |
+| A write to one partition is atomic | Guarantees | `PARTIAL_WRITE` |
+| An empty or rolled-back disk is rebuilt before it answers | Guarantees | The same checks, and the node's log |
+| A wrong clock costs time or a refusal | Guarantees | The same checks |
+| Any node accepts any request with a rack down | Mission | Error counts per window |
+| Moves finish and copies converge once faults end | Guarantees | `tutti status`, `tutti verify` |
+
+## Method
+
+Six two-core virtual machines in three racks, a seventh that joins, and two client machines, on a tunnelled network. Each
+client runs checked `zolt` load at 3,000 operations/s and two `tutti bench record` processes at 700. The `intact` history
+stops writing before the first disk is lost; the `whole` history covers everything. Both read back at the very end.
+
+| Seconds | Fault |
+|---|---|
+| 28-31 | One node of rack 2 loses power |
+| 48-85 | Rack 1 loses power, for longer than the grace period |
+| 104-107 | All nodes lose power |
+| 135-158 | Rack 1 and one client are partitioned from the rest; both sides write at ONE |
+| 166-179 | Rack 2's packets to the other racks are lost |
+| 179-190 | All three racks are partitioned from each other |
+| 199-212 | Rack 3 is paused |
+| 217-231 | Rack 3's clocks are wrong: one by +1 hour, one by -5 minutes |
+| 248 | A node of rack 2 loses its disk and starts with `--replace` |
+| 280 | A node of rack 1 starts from a copy of its disk taken at second 24 |
+| 310 | A node joins; at 322 another node loses power |
+| 350 | The first seed is decommissioned |
+
+A restart takes 15 to 25 s on these machines, so most faults begin before the previous one has been repaired. Two wrong
+clocks at once, and the overlap of the two lost disks, go beyond the documented fault model.
+
+Not covered: full disks, failed syncs, corrupt blocks, packet loss and reordering, TTLs, collections, `remove-node`, TLS.
+
+## Run 1: commit ef22459
+
+| Load | Requests | Succeeded | Wrong answers |
+|---|---|---|---|
+| `intact` history | 314,472 | 238,181 | 0 |
+| `whole` history | 517,560 | 430,059 | 0 |
+| `zolt` | about 2,250,000 | about 1,870,000 | 0 |
+
+`tutti verify` found 1,063,548 rows identical. The isolated client completed 1,929 requests at ONE and none at another
+level. The old disk was detected within a second of rejoining, by a log position that a peer had witnessed.
+
+Every safety promise held. Availability was worse than the documents suggest:
+
+| Finding | Evidence |
+|---|---|
+| Restarted replicas became readable slowly | With 30 MB per node, some ranges were still unready 12 s after all ports had reopened. The next partition then made 15 to 35% of the majority side's QUORUM requests fail. The cause is in [fleet-scale](fleet-scale.md) |
+| A node whose peer rack died during its restart answered no reads for 20 s | `ReadFailure` until it was vouched for |
+| A rebuilding node acknowledges no writes | The rebuild took 48 s, and QUORUM writes failed while a second replica was down |
+| A one-way partition gives timeouts, which drivers do not retry, instead of `Unavailable` | Up to half of the requests failed |
+| `tutti status` showed negative hint counts | -24,278 |
+| Nodes logged neither a peer's failure nor a wrong clock | |
+| `tutti status --host NAME` was refused by the admin port's `Host` check | Only addresses worked |
