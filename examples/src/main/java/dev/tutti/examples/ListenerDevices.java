@@ -58,7 +58,8 @@ public final class ListenerDevices {
     }
 
     public static State runDevices(CqlSession session) {
-        SCHEMA.forEach(definition -> session.execute(SimpleStatement.newInstance(definition).setTimeout(Duration.ofSeconds(30))));
+        SCHEMA.forEach(definition ->
+                session.execute(SimpleStatement.newInstance(definition).setTimeout(Duration.ofSeconds(30))));
         return new ListenerDevices(session).editConcurrently();
     }
 

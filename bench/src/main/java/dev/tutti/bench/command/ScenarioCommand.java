@@ -40,6 +40,7 @@ abstract class ScenarioCommand extends ReportingCommand {
     final Report createReport(Progress progress) throws IOException, InterruptedException {
         Scenario scenario = createScenario();
         var settings = connection.createSettings(workload.generatorIndex == 0);
-        return new Benchmark(settings, workload.createSettings(), cluster.getEffectiveControl(), window).run(scenario, progress);
+        return new Benchmark(settings, workload.createSettings(), cluster.getEffectiveControl(), window)
+                .run(scenario, progress);
     }
 }
