@@ -17,6 +17,8 @@ import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Sockets;
+import dev.tutti.server.runtime.ThreadPriorities;
+import dev.tutti.server.warmup.ClassPreloader;
 import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
@@ -104,6 +106,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     }
 
     private void launch() throws IOException {
+        Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
         try {
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
@@ -243,7 +246,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
-
+        ThreadPriorities.demoteJvmWorkers();
         openClientPort(services);
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             stack.getTls().reloadCertificates();

@@ -7,4 +7,9 @@ public interface Clock {
 
     /** Returns nanoseconds from an arbitrary origin. Compare values by subtraction. */
     long getMonotonicNanos();
+
+    /** Returns the calling thread's processor time. Where no thread is ever descheduled, that is the monotonic time. */
+    default long getThreadCpuNanos() {
+        return getMonotonicNanos();
+    }
 }

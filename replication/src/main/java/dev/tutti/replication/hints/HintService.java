@@ -36,8 +36,8 @@ public final class HintService {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** After an outage this long, repair rounds are cheaper than hints (journal/hints.md), so none are kept. */
-    private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** After an outage this long, the replica's first round seals the oldest hints out; see journal/hints.md. */
+    private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ShardContext shard;
     private final Replica replica;
@@ -90,10 +90,9 @@ public final class HintService {
         return shard.scheduler()
                 .runOnLoop(JobKind.HINTS, () -> {
                     batch.hints().forEach(this::applyHint);
-                    return shard.storage().awaitDurable();
+                    return new HintReceipt(batch.hints().size());
                 })
-                .thenCompose(durable -> durable)
-                .thenApply(_ -> new HintReceipt(batch.hints().size()));
+                .thenCompose(receipt -> shard.storage().awaitDurable().thenApply(_ -> receipt));
     }
 
     /** Admits a hint like a live write, unless its range has moved away. A refusal is final. */
@@ -162,7 +161,7 @@ public final class HintService {
                 queue.clear();
             }
             return shard.loop()
-                    .delay(isAbandoned ? MAX_OUTAGE_NANOS / 10 : RETRY_DELAY_NANOS)
+                    .delay(isAbandoned ? MAX_OUTAGE_NANOS / 3 : RETRY_DELAY_NANOS)
                     .thenApply(_ -> continueIf(
                             !isAbandoned || shard.metadata().get().getNodeByAddress(target.address()) != null));
         }

@@ -6,18 +6,22 @@ import dev.tutti.core.runtime.WorkClass;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.Function;
 
 /**
  * Runs one shard's background slices within the {@link BackgroundController}'s share. Credit accrues at that share
- * and each slice pays its elapsed time, so disk waits count like CPU time. {@link SliceQueue} decides which
+ * and each slice pays its processor time. Elapsed time would charge it for waiting on a busy processor, and starve it just
+ * when the floor matters. {@link SliceQueue} decides which
  * slice runs next. Confined to the shard's event loop.
  */
 public final class PacedScheduler implements BackgroundScheduler {
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-    /** Bounds the pause after a slice that a stalled disk or a paused process made long. */
+    /** Bounds the pause after an unusually long slice. */
     private static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** One slice can use the processor while another waits for the disk. */
+    private static final int MAX_RUNNING_COUNT = 2;
 
     private static final long MIN_SLOW_NANOS = TimeUnit.MICROSECONDS.toNanos(3000);
 
@@ -67,51 +71,34 @@ public final class PacedScheduler implements BackgroundScheduler {
 
     @Override
     public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
-        return submit(kind, () -> loop.submitBlocking(WorkClass.BACKGROUND, slice));
+        return submit(new Slice<>(kind, slice, task -> loop.submitBlocking(WorkClass.BACKGROUND, task)));
     }
 
     @Override
     public <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice) {
-        return submit(kind, () -> {
-            var result = new CompletableFuture<T>();
-            loop.execute(() -> complete(result, slice));
-            return result;
-        });
+        return submit(new Slice<>(kind, slice, this::callOnLoop));
     }
 
-    private static <T> void complete(CompletableFuture<T> result, Callable<T> slice) {
-        try {
-            result.complete(slice.call());
-        } catch (Exception e) {
-            result.completeExceptionally(e);
-        }
-    }
-
-    private <T> CompletableFuture<T> submit(JobKind kind, Supplier<CompletableFuture<T>> starter) {
-        if (kind == JobKind.FLUSH) {
-            return starter.get();
-        }
+    private <T> CompletableFuture<T> callOnLoop(Callable<T> task) {
         var result = new CompletableFuture<T>();
-        waitingSlices.add(kind, () -> runSlice(kind, starter, result));
-        startSlices();
+        // A timer, unlike a task, lets the sockets have their turn between two slices.
+        loop.schedule(0, () -> {
+            try {
+                result.complete(task.call());
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
         return result;
     }
 
-    private <T> void runSlice(JobKind kind, Supplier<CompletableFuture<T>> starter, CompletableFuture<T> result) {
-        long startNanos = loop.getClock().getMonotonicNanos();
-        runningCount++;
-        var _ = starter.get().whenComplete((value, failure) -> {
-            runningCount--;
-            long nowNanos = accrueCredit();
-            waitingSlices.charge(kind, Math.min(nowNanos - startNanos, MAX_DEBT_NANOS));
-            creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - (nowNanos - startNanos));
-            if (failure == null) {
-                result.complete(value);
-            } else {
-                result.completeExceptionally(failure);
-            }
-            startSlices();
-        });
+    private <T> CompletableFuture<T> submit(Slice<T> slice) {
+        if (slice.kind == JobKind.FLUSH) {
+            return slice.starter.apply(slice.task);
+        }
+        waitingSlices.add(slice.kind, slice::start);
+        startSlices();
+        return slice.result;
     }
 
     private long accrueCredit() {
@@ -125,7 +112,7 @@ public final class PacedScheduler implements BackgroundScheduler {
         reportIfDue(accrueCredit());
         creditNanos = Math.min(creditNanos, MAX_CREDIT_NANOS);
         double share = controller.getShare();
-        while (!waitingSlices.isEmpty() && runningCount < share && creditNanos >= 0) {
+        while (!waitingSlices.isEmpty() && runningCount < MAX_RUNNING_COUNT && creditNanos >= 0) {
             waitingSlices.removeNext().run();
         }
         if (!waitingSlices.isEmpty() && creditNanos < 0 && !isWakeupScheduled) {
@@ -134,6 +121,47 @@ public final class PacedScheduler implements BackgroundScheduler {
                 isWakeupScheduled = false;
                 startSlices();
             });
+        }
+    }
+
+    private final class Slice<T> {
+        private final JobKind kind;
+        private final Callable<T> task;
+        private final Function<Callable<T>, CompletableFuture<T>> starter;
+        private final CompletableFuture<T> result = new CompletableFuture<>();
+
+        /** Written by the thread that runs task, before the loop learns that it has ended. */
+        private long cpuNanos;
+
+        Slice(JobKind kind, Callable<T> task, Function<Callable<T>, CompletableFuture<T>> starter) {
+            this.kind = kind;
+            this.task = task;
+            this.starter = starter;
+        }
+
+        void start() {
+            runningCount++;
+            var _ = starter.apply(this::callAndMeasure).whenComplete((value, failure) -> {
+                runningCount--;
+                accrueCredit();
+                waitingSlices.charge(kind, Math.min(cpuNanos, MAX_DEBT_NANOS));
+                creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - cpuNanos);
+                if (failure == null) {
+                    result.complete(value);
+                } else {
+                    result.completeExceptionally(failure);
+                }
+                startSlices();
+            });
+        }
+
+        private T callAndMeasure() throws Exception {
+            long startNanos = loop.getClock().getThreadCpuNanos();
+            try {
+                return task.call();
+            } finally {
+                cpuNanos = loop.getClock().getThreadCpuNanos() - startNanos;
+            }
         }
     }
 }

@@ -24,8 +24,6 @@ final class Linux {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int RWF_NOWAIT = 8;
-    private static final int PRIO_PROCESS = 0;
-    private static final int LOWEST_PRIORITY = 19;
 
     /** A {@code struct iovec}, followed by the buffer that it points to. */
     private static final int IOVEC_BYTES = 64;
@@ -43,7 +41,6 @@ final class Linux {
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle PREADV2 =
                 link("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
-        static final MethodHandle SET_PRIORITY = link("setpriority", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT);
 
         private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
             Linker linker = Linker.nativeLinker();
@@ -88,14 +85,5 @@ final class Linux {
         }
         MemorySegment.copy(vector, JAVA_BYTE, IOVEC_BYTES, target, offset, length);
         return true;
-    }
-
-    /** Sets the calling thread's nice value, which Linux keeps per thread. */
-    static void minimizeThreadPriority() {
-        try {
-            var _ = (int) Functions.SET_PRIORITY.invokeExact(PRIO_PROCESS, 0, LOWEST_PRIORITY);
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call setpriority", e);
-        }
     }
 }

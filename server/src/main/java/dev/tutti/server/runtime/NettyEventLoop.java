@@ -148,6 +148,7 @@ public final class NettyEventLoop implements EventLoop {
     }
 
     private void runUntilStopped() {
+        ThreadPriorities.setCurrentThreadPriority(false);
         Runnable iteration = this::runIteration;
         while (!isStopped) {
             runGuarded(iteration);

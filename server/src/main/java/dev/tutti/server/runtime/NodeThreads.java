@@ -61,9 +61,7 @@ public final class NodeThreads implements AutoCloseable {
     public static ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return task -> factory.newThread(() -> {
-            if (isLowPriority && Linux.IS_AVAILABLE) {
-                Linux.minimizeThreadPriority();
-            }
+            ThreadPriorities.setCurrentThreadPriority(isLowPriority);
             task.run();
         });
     }

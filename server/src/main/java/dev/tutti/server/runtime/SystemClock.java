@@ -1,6 +1,7 @@
 package dev.tutti.server.runtime;
 
 import dev.tutti.core.runtime.Clock;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 
 /** The machine's clocks. */
@@ -14,5 +15,10 @@ final class SystemClock implements Clock {
     @Override
     public long getMonotonicNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public long getThreadCpuNanos() {
+        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }
 }

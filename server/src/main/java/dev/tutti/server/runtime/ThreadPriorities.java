@@ -1,0 +1,105 @@
+package dev.tutti.server.runtime;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells Linux which threads a request waits for. Those get a short time slice, with which they preempt others on
+ * wakeup (Linux 6.12 and later). The rest keep about a third of a contended processor, so they always progress; see
+ * journal/outage-latency.md. Does nothing on other systems. Thread-safe.
+ */
+public final class ThreadPriorities {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
+    private static final @Nullable Long SCHED_SETATTR_NUMBER =
+            Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
+    private static final List<String> JVM_WORKER_PREFIXES = List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ZDriver");
+    private static final int CURRENT_THREAD = 0;
+
+    // The layout of struct sched_attr.
+    private static final int ATTRIBUTES_BYTES = 48;
+    private static final int POLICY_OFFSET = 4;
+    private static final int NICE_OFFSET = 16;
+    private static final int RUNTIME_OFFSET = 24;
+
+    private enum Priority {
+        /** SCHED_OTHER. */
+        FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
+        /** SCHED_BATCH. */
+        BACKGROUND(3, 3, TimeUnit.MICROSECONDS.toNanos(700));
+
+        private final int policy;
+        private final int nice;
+        private final long sliceNanos;
+
+        Priority(int policy, int nice, long sliceNanos) {
+            this.policy = policy;
+            this.nice = nice;
+            this.sliceNanos = sliceNanos;
+        }
+    }
+
+    /** Linked on first use, so that other systems never look the symbol up. */
+    private static final class Functions {
+        static final MethodHandle SYSCALL = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT),
+                        Linker.Option.firstVariadicArg(1));
+    }
+
+    private ThreadPriorities() {}
+
+    static void setCurrentThreadPriority(boolean isBackground) {
+        setPriority(CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
+    }
+
+    /** Moves the JIT compiler and the concurrent collector to the background. Threads that they start inherit that. */
+    public static void demoteJvmWorkers() {
+        if (!Linux.IS_AVAILABLE) {
+            return;
+        }
+        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
+            for (Path thread : threads.toList()) {
+                if (JVM_WORKER_PREFIXES.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith)) {
+                    setPriority(Integer.parseInt(thread.getFileName().toString()), Priority.BACKGROUND);
+                }
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot list the JVM's threads: {}", e.toString());
+        }
+    }
+
+    /** A refusal, as for a process that was started with a higher nice value, leaves the priority unchanged. */
+    private static void setPriority(int threadId, Priority priority) {
+        if (!Linux.IS_AVAILABLE || SCHED_SETATTR_NUMBER == null) {
+            return;
+        }
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+            attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
+            attributes.set(JAVA_INT, POLICY_OFFSET, priority.policy);
+            attributes.set(JAVA_INT, NICE_OFFSET, priority.nice);
+            attributes.set(JAVA_LONG, RUNTIME_OFFSET, priority.sliceNanos);
+            var _ = (long) Functions.SYSCALL.invokeExact((long) SCHED_SETATTR_NUMBER, threadId, attributes, 0);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_setattr", e);
+        }
+    }
+}
