@@ -20,7 +20,8 @@ The first two were rejected from the driver's known behaviour, without a measure
 
 A draining node does all three. It closes only connections that have been idle for two seconds, which is longer than
 the driver's one-second debounce of topology events. `RollingRestartTest` restarts three nodes under checked load with
-no error. The cost is that every client rebuilds its token map twice per restart. A client that ignores events can
+no error. The cost is that every client rebuilds its token map twice per restart, and that the Java driver
+warns about the replication factor if the cluster has no more nodes than that. A client that ignores events can
 still lose a request when `client.drain_timeout` ends.
 
 Coordinators also stop choosing a draining replica for reads, so its exit causes no hedging.
