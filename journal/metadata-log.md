@@ -18,8 +18,9 @@ would answer "keyspace does not exist" for a keyspace that was just created thro
 
 Without a leader, competing proposers back off at random, from 20 ms up to 500 ms. In simulation with disks of up to
 20 ms, 100 nodes that proposed at the same instant were all decided within 6.8 s, one epoch each. Forwarding to one
-node would batch them, but a forwarded change whose answer is lost has an unknown outcome, so only joins, which are
-idempotent, are forwarded.
+node would batch them, but a forwarded change whose answer is lost has an unknown outcome, so only joins and fill
+reports, which are idempotent, are forwarded. [The simulator's findings](simulator-findings.md) have the figures for the
+reports.
 
 ## Spread
 

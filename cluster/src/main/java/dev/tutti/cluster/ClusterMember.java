@@ -16,6 +16,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
+import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -44,6 +45,7 @@ public final class ClusterMember implements ClusterService {
     private final Acceptor acceptor;
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
+    private final FillReportBatcher fillReports;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     /** This node in the last epoch that contained it. */
     private NodeInfo localNode;
@@ -70,6 +72,7 @@ public final class ClusterMember implements ClusterService {
                 bootstrap.storedVote(),
                 bootstrap.isNewDisk(),
                 board::isAlive);
+        fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
     }
 
@@ -173,6 +176,9 @@ public final class ClusterMember implements ClusterService {
 
     @Override
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
+        if (change instanceof RingChange.ReportFilled report) {
+            return Futures.callOn(context.loop(), () -> fillReports.submitReport(report));
+        }
         return Futures.callOn(
                 context.loop(),
                 () -> proposer.propose(change)
