@@ -34,7 +34,7 @@ import java.util.stream.IntStream;
  */
 final class RequestPathBenchmark implements DataService, ClientChannel {
     private static final int ROUND_COUNT = 7;
-    private static final int REQUESTS_PER_ROUND = 300_000;
+    private static final int REQUESTS_PER_ROUND = 100_000;
     private static final String INSERT = "INSERT INTO ks.playlist (id, position, track, added_by, note) VALUES ";
 
     private final TestNode node = new TestNode();

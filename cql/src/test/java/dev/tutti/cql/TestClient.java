@@ -89,7 +89,10 @@ final class TestClient implements ClientChannel {
     }
 
     byte[] encode(int streamId, Message request) {
-        return ByteBufUtil.getBytes(codec.encode(Frame.forRequest(4, streamId, false, Frame.NO_PAYLOAD, request)));
+        ByteBuf frame = codec.encode(Frame.forRequest(4, streamId, false, Frame.NO_PAYLOAD, request));
+        byte[] bytes = ByteBufUtil.getBytes(frame);
+        frame.release();
+        return bytes;
     }
 
     void send(byte[] bytes) {

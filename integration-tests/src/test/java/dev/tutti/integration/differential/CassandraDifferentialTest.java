@@ -22,6 +22,7 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 class CassandraDifferentialTest {
     private static final long FIRST_SEED = Long.getLong("differential.seed", 1);
     private static final int SEED_COUNT = Integer.getInteger("differential.seedCount", 50);
+    private static final String RANDOM_KEYSPACE = "differential_" + FIRST_SEED;
     private static final int STATEMENTS_PER_SEED = 500;
     private static final int MAX_DIFFERENCE_COUNT = 30;
 
@@ -48,11 +49,12 @@ class CassandraDifferentialTest {
 
     @Test
     void answersRandomStatementsLikeCassandra() {
-        recreateKeyspace("differential_random");
+        recreateKeyspace(RANDOM_KEYSPACE);
         long seed = FIRST_SEED;
         for (; seed < FIRST_SEED + SEED_COUNT && differences.size() < MAX_DIFFERENCE_COUNT; seed++) {
             compareSeed(seed);
         }
+        requireAgreement("DROP KEYSPACE " + RANDOM_KEYSPACE);
         System.out.printf(
                 "seeds=%d statements=%d errors=%d rows=%d skipped=%d%n",
                 seed - FIRST_SEED, statementCount, errorCount, rowCount, skippedCount);
@@ -88,7 +90,7 @@ class CassandraDifferentialTest {
     /** Stops at the first difference, after which the servers' data may differ. */
     private void compareSeed(long seed) {
         var random = new SplittableRandom(seed);
-        RandomTable table = RandomTable.generate("differential_random.t" + seed, random);
+        RandomTable table = RandomTable.generate(RANDOM_KEYSPACE + ".t" + seed, random);
         requireAgreement(table.formatCreateStatement());
         var generator = new StatementGenerator(table, random);
         for (int index = 0; index < STATEMENTS_PER_SEED; index++) {
