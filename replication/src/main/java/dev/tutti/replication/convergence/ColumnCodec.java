@@ -3,8 +3,9 @@ package dev.tutti.replication.convergence;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
+import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.BiConsumer;
 
 /**
  * Run-length encodes the differences between consecutive values, so that a column of equal or evenly spaced values
@@ -15,23 +16,21 @@ final class ColumnCodec {
 
     private ColumnCodec() {}
 
-    static <T> byte[] encode(List<T> rows, List<ToLongFunction<T>> columns) {
-        var output = new ByteWriter().writeVarInt(rows.size());
-        for (ToLongFunction<T> column : columns) {
-            long previous = 0;
-            long runDelta = 0;
-            int runLength = 0;
-            for (T row : rows) {
-                long value = column.applyAsLong(row);
-                if (value - previous != runDelta) {
-                    writeRun(output, runDelta, runLength);
-                    runDelta = value - previous;
-                    runLength = 0;
-                }
-                previous = value;
-                runLength++;
+    /** Visits each row once, since rows are scattered over the heap. rowWriter stores a row's values by column. */
+    static <T> byte[] encode(List<T> rows, int columnCount, BiConsumer<T, long[]> rowWriter) {
+        var encoders = new ColumnEncoder[columnCount];
+        Arrays.setAll(encoders, _ -> new ColumnEncoder());
+        var values = new long[columnCount];
+        for (T row : rows) {
+            rowWriter.accept(row, values);
+            for (int column = 0; column < columnCount; column++) {
+                encoders[column].add(values[column]);
             }
-            writeRun(output, runDelta, runLength);
+        }
+        var output = new ByteWriter().writeVarInt(rows.size());
+        for (ColumnEncoder encoder : encoders) {
+            encoder.endRun();
+            output.writeBytes(encoder.runs.toByteArray());
         }
         return output.toByteArray();
     }
@@ -65,9 +64,27 @@ final class ColumnCodec {
         return columns;
     }
 
-    private static void writeRun(ByteWriter output, long delta, int length) {
-        if (length > 0) {
-            output.writeVarLong((delta << 1) ^ (delta >> (Long.SIZE - 1))).writeVarInt(length);
+    private static final class ColumnEncoder {
+        private final ByteWriter runs = new ByteWriter();
+        private long previous;
+        private long runDelta;
+        private int runLength;
+
+        void add(long value) {
+            if (value - previous != runDelta) {
+                endRun();
+                runDelta = value - previous;
+            }
+            previous = value;
+            runLength++;
+        }
+
+        void endRun() {
+            if (runLength > 0) {
+                runs.writeVarLong((runDelta << 1) ^ (runDelta >> (Long.SIZE - 1)))
+                        .writeVarInt(runLength);
+                runLength = 0;
+            }
         }
     }
 }

@@ -50,6 +50,12 @@ public interface Convergence {
     ReadReadiness getReadReadiness(int keyspaceId, int range);
 
     /**
+     * Completes at once unless the range is new in a move and has yet to hear from a current replica, which usually takes
+     * one round trip and is awaited for a few ticks at most. A read that was not ready is worth checking again then.
+     */
+    CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range);
+
+    /**
      * Returns a stamp such that every replica of the range has every atom at or below it, or one that supersedes it;
      * {@link #NO_WATERMARK} if this shard does not replicate the range.
      */

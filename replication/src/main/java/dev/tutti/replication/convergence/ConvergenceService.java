@@ -14,6 +14,7 @@ import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferCounters;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -63,9 +64,9 @@ public final class ConvergenceService implements Convergence {
         purgeRules = new PurgeRules(context, table, sealState.timestampFloors());
         sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
         rounds = new RoundRunner(context, table, store, sealer, bootHistory, this::scheduleAdvance);
-        pulls = new PullScheduler(context, table, sealer, purgeRules, fillProgress, this::scheduleAdvance);
-        partitionRepairer = new PartitionRepairer(context, table);
+        pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::scheduleAdvance);
         discarder = new Discarder(context, table, store, sealer, this::scheduleAdvance);
+        partitionRepairer = new PartitionRepairer(context, table, discarder);
         readiness = new ReadinessTracker(context, table, store);
         auditor = new Auditor(context, table);
         waiters = new ProgressWaiters(context, table);
@@ -159,6 +160,11 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
+    public CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range) {
+        return discarder.waitUntilFillStarts(keyspaceId, range);
+    }
+
+    @Override
     public long getRangeWatermark(int keyspaceId, int range) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica == null ? NO_WATERMARK : replica.durableWatermark;
@@ -236,9 +242,9 @@ public final class ConvergenceService implements Convergence {
         for (RangeReplica replica : table.getReplicas()) {
             boolean isLagging = replica.durableWatermark < lagStamp;
             if (isLagging || !replica.isSettled()) {
-                isWaiting |= replica.links.stream().allMatch(link -> link.peer.isReachable) || !replica.isSettled();
-                isCaughtUp &= !replica.lagsBehindAllPeers(lagStamp)
-                        || replica.links.stream().noneMatch(link -> link.peer.isReachable);
+                int reachableCount = replica.countReachablePeers();
+                isWaiting |= reachableCount == replica.links.size() || !replica.isSettled();
+                isCaughtUp &= reachableCount == 0 || !replica.lagsBehindAllPeers(lagStamp);
             }
         }
         if (isWaiting) {
@@ -260,9 +266,12 @@ public final class ConvergenceService implements Convergence {
 
     private void advance() {
         rounds.startRequestedRounds();
-        discarder.startDiscards();
-        pulls.startPulls(context.settings().isEnabled() || waiters.isRepairRequested());
-        readiness.promoteReplicas();
+        List<RangeReplica> pending = table.getReplicas().stream()
+                .filter(RangeReplica::hasPendingWork)
+                .toList();
+        discarder.startDiscards(pending);
+        pulls.startPulls(pending, context.settings().isEnabled() || waiters.isRepairRequested());
+        readiness.promoteReplicas(pending);
         waiters.completeWaiters();
     }
 }

@@ -15,6 +15,8 @@ final class Discarder {
     /** A discard costs a flush, so the ranges that a long move hands over are dropped in batches. */
     private static final int CLEANUP_INTERVAL_TICKS = 10;
 
+    private static final int FILL_START_TIMEOUT_TICKS = 3;
+
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
@@ -53,10 +55,11 @@ final class Discarder {
     }
 
     /** Advances the replicas that hold nothing to discard, and starts one discard unless one is running. */
-    void startDiscards() {
+    void startDiscards(List<RangeReplica> candidates) {
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            List<RangeReplica> waiting =
-                    keyspace.getReplicas().stream().filter(this::canDiscard).toList();
+            List<RangeReplica> waiting = candidates.stream()
+                    .filter(replica -> replica.keyspace.equals(keyspace) && canDiscard(replica))
+                    .toList();
             for (RangeReplica replica : waiting) {
                 if (replica.minStoredStamp > replica.discardBound) {
                     finishDiscard(replica);
@@ -75,6 +78,24 @@ final class Discarder {
         }
     }
 
+    /** See {@link Convergence#waitUntilFillStarts}. */
+    CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        if (replica == null || replica.phase != RangeReplica.Phase.FILLING || replica.step != Step.DISCARD) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> discardEnd = replica.discardEnd;
+        if (discardEnd == null) {
+            discardEnd = new CompletableFuture<>();
+            replica.discardEnd = discardEnd;
+            context.loop()
+                    .schedule(
+                            FILL_START_TIMEOUT_TICKS * context.settings().getTickNanos(),
+                            replica::releaseDiscardWaiters);
+        }
+        return discardEnd.thenRunAsync(() -> {}, context.loop());
+    }
+
     /** The seal must first cover a whole peer's, or an atom that no round looks for could still be admitted. */
     private boolean canDiscard(RangeReplica replica) {
         return replica.step == Step.DISCARD
@@ -89,6 +110,15 @@ final class Discarder {
     }
 
     private void discardOldAtoms(KeyspaceReplicas keyspace, List<RangeReplica> candidates) {
+        // A new member may discard up to any sealed stamp, since its fill must reach it; one flush then serves all.
+        long maxNewMemberBound = candidates.stream()
+                .filter(replica -> replica.phase == RangeReplica.Phase.FILLING)
+                .mapToLong(replica -> replica.discardBound)
+                .max()
+                .orElse(RangeReplica.NO_DISCARD_BOUND);
+        candidates.stream()
+                .filter(replica -> replica.phase == RangeReplica.Phase.FILLING)
+                .forEach(replica -> replica.discardBound = maxNewMemberBound);
         long bound = candidates.getFirst().discardBound;
         List<RangeReplica> replicas = candidates.stream()
                 .filter(replica -> replica.discardBound == bound)
@@ -143,5 +173,6 @@ final class Discarder {
     private static void finishDiscard(RangeReplica replica) {
         replica.step = Step.SNAPSHOT;
         replica.isNewMember = false;
+        replica.releaseDiscardWaiters();
     }
 }

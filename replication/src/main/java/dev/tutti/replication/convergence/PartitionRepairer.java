@@ -24,16 +24,23 @@ final class PartitionRepairer {
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
+    private final Discarder discarder;
     private final Map<PartitionRepairRequest, RunningRepair> runningRepairs = new HashMap<>();
     private long repairCount;
 
-    PartitionRepairer(ConvergenceContext context, ReplicaTable table) {
+    PartitionRepairer(ConvergenceContext context, ReplicaTable table, Discarder discarder) {
         this.context = context;
+        this.discarder = discarder;
         this.table = table;
     }
 
     void start() {
-        context.rpc().register(PullProtocol.REPAIR_PARTITION, (_, request) -> handleRequest(request));
+        context.rpc()
+                .register(
+                        PullProtocol.REPAIR_PARTITION,
+                        (_, request) -> discarder
+                                .waitUntilFillStarts(request.keyspaceId(), getRange(request))
+                                .thenCompose(_ -> handleRequest(request)));
     }
 
     long getRepairCount() {
@@ -61,7 +68,7 @@ final class PartitionRepairer {
     }
 
     private CompletableFuture<Boolean> startRepair(PartitionRepairRequest request) {
-        int range = Tokens.getRange(request.key().token(), context.transfer().rangeCount());
+        int range = getRange(request);
         Link link = table.getLink(RangeReplica.createId(request.keyspaceId(), range), request.source());
         if (link == null || link.replica.step == Step.DISCARD) {
             return CompletableFuture.failedFuture(
@@ -78,6 +85,10 @@ final class PartitionRepairer {
                 .run(_ -> {})
                 .whenComplete((_, _) -> startNextRepair(request, running))
                 .thenApply(_ -> true);
+    }
+
+    private int getRange(PartitionRepairRequest request) {
+        return Tokens.getRange(request.key().token(), context.transfer().rangeCount());
     }
 
     private void startNextRepair(PartitionRepairRequest request, RunningRepair finished) {

@@ -42,12 +42,12 @@ final class PullScheduler {
     private static final class Lane {
         private final List<Pull> runningPulls = new ArrayList<>();
         private int batchRangeCount;
-        /** Where the search for the next batch starts, so that every range gets its turn. */
-        private int nextReplicaIndex;
+        /** The search for the next batch starts after this replica, so that every range gets its turn. */
+        private long lastReplicaId;
     }
 
     private final ConvergenceContext context;
-    private final ReplicaTable table;
+
     private final Sealer sealer;
     private final PurgeRules purgeRules;
     private final FillProgress fillProgress;
@@ -57,13 +57,12 @@ final class PullScheduler {
 
     PullScheduler(
             ConvergenceContext context,
-            ReplicaTable table,
             Sealer sealer,
             PurgeRules purgeRules,
             FillProgress fillProgress,
             Runnable progressListener) {
         this.context = context;
-        this.table = table;
+
         this.sealer = sealer;
         this.purgeRules = purgeRules;
         this.fillProgress = fillProgress;
@@ -79,12 +78,15 @@ final class PullScheduler {
         return pulledRangeCount;
     }
 
-    /** @param includesSettled whether to also pull into ranges that are ready and not moving */
-    void startPulls(boolean includesSettled) {
+    /**
+     * @param replicas the candidates, ascending by id
+     * @param includesSettled whether to also pull into ranges that are ready and not moving
+     */
+    void startPulls(List<RangeReplica> replicas, boolean includesSettled) {
         long nowNanos = context.getNowNanos();
         lanes.forEach((kind, lane) -> {
             while (lane.runningPulls.size() < MAX_PULLS_PER_LANE) {
-                List<Link> batch = collectBatch(kind, lane, includesSettled, nowNanos);
+                List<Link> batch = collectBatch(replicas, kind, lane, includesSettled, nowNanos);
                 if (batch.isEmpty()) {
                     return;
                 }
@@ -93,10 +95,14 @@ final class PullScheduler {
         });
     }
 
-    private List<Link> collectBatch(LaneKind kind, Lane lane, boolean includesSettled, long nowNanos) {
-        List<RangeReplica> replicas = table.getReplicas();
+    private List<Link> collectBatch(
+            List<RangeReplica> replicas, LaneKind kind, Lane lane, boolean includesSettled, long nowNanos) {
+
         var batch = new ArrayList<Link>();
-        int firstIndex = lane.nextReplicaIndex;
+        int firstIndex = 0;
+        while (firstIndex < replicas.size() && replicas.get(firstIndex).getId() <= lane.lastReplicaId) {
+            firstIndex++;
+        }
         for (int offset = 0; offset < replicas.size() && batch.size() < lane.batchRangeCount; offset++) {
             int index = (firstIndex + offset) % replicas.size();
             RangeReplica replica = replicas.get(index);
@@ -109,7 +115,7 @@ final class PullScheduler {
             Link link = chooseLink(replica, kind, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
             if (link != null) {
                 batch.add(link);
-                lane.nextReplicaIndex = index + 1;
+                lane.lastReplicaId = replica.getId();
             }
         }
         return batch;

@@ -5,8 +5,10 @@ import static dev.tutti.replication.convergence.Convergence.NO_WATERMARK;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This shard's copy of one range of one keyspace: its progress and what it may be used for. Confined to the shard's
@@ -71,6 +73,10 @@ final class RangeReplica {
     /** Added to the write totals. A new value makes every peer pull. */
     long totalSalt;
 
+    /** What requests wait for in {@link Step#DISCARD}; null while none does. */
+    @Nullable
+    CompletableFuture<Void> discardEnd;
+
     /** Whether a pull or a discard is running. */
     boolean isBusy;
 
@@ -134,6 +140,14 @@ final class RangeReplica {
         suspicionNanos = nowNanos;
     }
 
+    void releaseDiscardWaiters() {
+        CompletableFuture<Void> released = discardEnd;
+        discardEnd = null;
+        if (released != null) {
+            released.complete(null);
+        }
+    }
+
     ReadReadiness getReadReadiness() {
         return switch (phase) {
             case WHOLE -> confirmation;
@@ -144,6 +158,16 @@ final class RangeReplica {
 
     boolean isSettled() {
         return phase == Phase.WHOLE && confirmation == ReadReadiness.READY;
+    }
+
+    /** Returns whether the replica waits for anything that rounds alone cannot do. */
+    boolean hasPendingWork() {
+        for (int index = 0; index < links.size(); index++) {
+            if (!links.get(index).hasTotalOffset) {
+                return true;
+            }
+        }
+        return !isSettled();
     }
 
     int getSourceFlags() {
@@ -191,6 +215,14 @@ final class RangeReplica {
         watermark = Math.max(watermark, minCompleteStamp);
     }
 
+    int countReachablePeers() {
+        int count = 0;
+        for (Link link : links) {
+            count += link.peer.isReachable ? 1 : 0;
+        }
+        return count;
+    }
+
     /** Returns whether every link is further behind than stamp, as when this replica was the one away. */
     boolean lagsBehindAllPeers(long stamp) {
         for (Link link : links) {
@@ -207,6 +239,11 @@ final class RangeReplica {
     }
 
     private boolean isCheckedByAllWitnesses() {
-        return links.stream().allMatch(link -> link.peer.hasCheckedDisk || link.peer.isDeclaredDead);
+        for (Link link : links) {
+            if (!link.peer.hasCheckedDisk && !link.peer.isDeclaredDead) {
+                return false;
+            }
+        }
+        return true;
     }
 }

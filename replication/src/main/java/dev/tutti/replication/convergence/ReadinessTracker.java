@@ -43,10 +43,10 @@ final class ReadinessTracker {
                 .toList();
     }
 
-    void promoteReplicas() {
+    void promoteReplicas(List<RangeReplica> candidates) {
         long lastSuspicionNanos = table.getBootNanos();
         long requiredStamp = context.sealClock().getStampBound(lastSuspicionNanos);
-        for (RangeReplica replica : table.getReplicas()) {
+        for (RangeReplica replica : candidates) {
             if (replica.isSettled() || isAwaitingFill(replica)) {
                 continue;
             }

@@ -2,7 +2,6 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. */
@@ -45,19 +44,20 @@ final class RoundProtocol {
 
     /** The state of the sender's replicas, by row. */
     record ReplicaReport(long[] ids, long[] versions, long[] flags, long[] completeStamps, long[] watermarks) {
-        private static final List<ToLongFunction<Link>> COLUMNS = List.of(
-                link -> link.replica.getId(),
-                link -> link.replica.replicaSet.version(),
-                link -> link.replica.getSourceFlags(),
-                link -> link.replica.durableCompleteStamp,
-                link -> link.replica.durableWatermark);
+        private static final int COLUMN_COUNT = 5;
 
         static byte[] encode(List<Link> links) {
-            return ColumnCodec.encode(links, COLUMNS);
+            return ColumnCodec.encode(links, COLUMN_COUNT, (link, values) -> {
+                values[0] = link.replica.getId();
+                values[1] = link.replica.replicaSet.version();
+                values[2] = link.replica.getSourceFlags();
+                values[3] = link.replica.durableCompleteStamp;
+                values[4] = link.replica.durableWatermark;
+            });
         }
 
         static ReplicaReport decode(byte[] encoded) {
-            long[][] columns = ColumnCodec.decode(encoded, COLUMNS.size());
+            long[][] columns = ColumnCodec.decode(encoded, COLUMN_COUNT);
             return new ReplicaReport(columns[0], columns[1], columns[2], columns[3], columns[4]);
         }
     }

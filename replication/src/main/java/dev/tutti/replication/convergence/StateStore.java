@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,29 +36,25 @@ final class StateStore {
     record KeyspaceState(byte[] replicas, byte[] obsoleteRanges) {}
 
     private enum Column {
-        RANGE(replica -> replica.range),
-        ADMISSION_EPOCH(replica -> replica.admissionEpoch),
-        PHASE(replica -> replica.phase.ordinal()),
-        STEP(replica -> replica.step.ordinal()),
-        IS_NEW_MEMBER(replica -> replica.isNewMember ? 1 : 0),
-        DISCARD_BOUND(replica -> replica.discardBound),
-        COMPLETE_STAMP(replica -> replica.completeStamp),
-        WATERMARK(replica -> replica.watermark);
-
-        @SuppressWarnings("ImmutableEnumChecker") // The getters have no state.
-        private final ToLongFunction<RangeReplica> getter;
-
-        Column(ToLongFunction<RangeReplica> getter) {
-            this.getter = getter;
-        }
+        RANGE,
+        ADMISSION_EPOCH,
+        PHASE,
+        STEP,
+        IS_NEW_MEMBER,
+        DISCARD_BOUND,
+        COMPLETE_STAMP,
+        WATERMARK;
 
         long get(long[][] columns, int row) {
             return columns[ordinal()][row];
         }
+
+        void set(long[] values, long value) {
+            values[ordinal()] = value;
+        }
     }
 
-    private static final List<ToLongFunction<RangeReplica>> GETTERS =
-            Arrays.stream(Column.values()).map(column -> column.getter).toList();
+    private static final int COLUMN_COUNT = Column.values().length;
 
     private final StorageEngine storage;
     /** The last value put per key, which may not be durable yet. */
@@ -105,7 +100,7 @@ final class StateStore {
             return;
         }
         BitSet obsoleteRanges = BitSet.valueOf(state.obsoleteRanges());
-        long[][] columns = ColumnCodec.decode(state.replicas(), GETTERS.size());
+        long[][] columns = ColumnCodec.decode(state.replicas(), COLUMN_COUNT);
         for (int row = 0; row < columns[0].length; row++) {
             int range = (int) Column.RANGE.get(columns, row);
             RangeReplica replica = keyspace.getReplica(range);
@@ -139,7 +134,7 @@ final class StateStore {
             }
         }
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            byte[] replicas = ColumnCodec.encode(keyspace.getReplicas(), GETTERS);
+            byte[] replicas = ColumnCodec.encode(keyspace.getReplicas(), COLUMN_COUNT, StateStore::describeReplica);
             var state = new KeyspaceState(replicas, keyspace.obsoleteRanges.toByteArray());
             puts.add(putIfChanged(KEYSPACE_PREFIX + keyspace.keyspaceId, state));
         }
@@ -175,6 +170,17 @@ final class StateStore {
             }
         }
         return new Witnesses(entries);
+    }
+
+    private static void describeReplica(RangeReplica replica, long[] values) {
+        Column.RANGE.set(values, replica.range);
+        Column.ADMISSION_EPOCH.set(values, replica.admissionEpoch);
+        Column.PHASE.set(values, replica.phase.ordinal());
+        Column.STEP.set(values, replica.step.ordinal());
+        Column.IS_NEW_MEMBER.set(values, replica.isNewMember ? 1 : 0);
+        Column.DISCARD_BOUND.set(values, replica.discardBound);
+        Column.COMPLETE_STAMP.set(values, replica.completeStamp);
+        Column.WATERMARK.set(values, replica.watermark);
     }
 
     private static void restoreReplica(RangeReplica replica, long[][] columns, int row) {

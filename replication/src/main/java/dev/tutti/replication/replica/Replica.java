@@ -130,6 +130,7 @@ public final class Replica {
         private final ReplicaResponder responder;
         private final int range;
         private boolean isAsynchronous;
+        private boolean hasWaitedForFill;
         private long watermark;
 
         ActiveRead(Fence fence, ReplicaRead request, ReplicaResponder responder) {
@@ -153,7 +154,7 @@ public final class Replica {
             return true;
         }
 
-        /** Responds with a refusal and returns false unless this replica's answer may count. */
+        /** Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a fill starts. */
         private boolean checkMayAnswer() {
             TableMetadata table = checkFence(fence, request.command().key(), range, responder);
             if (table == null) {
@@ -165,6 +166,15 @@ public final class Replica {
                     request.hasFlag(ReplicaRead.ACCEPTS_VOUCHED) ? ReplicaStatus.OK : ReplicaStatus.VOUCHED_ONLY;
                 case NOT_READY -> ReplicaStatus.NOT_READY;
             };
+            if (status == ReplicaStatus.NOT_READY && !hasWaitedForFill) {
+                hasWaitedForFill = true;
+                isAsynchronous = false;
+                shard.loop()
+                        .requireSuccess(convergence
+                                .waitUntilFillStarts(table.keyspaceId(), range)
+                                .thenRun(this::start));
+                return false;
+            }
             if (status != ReplicaStatus.OK) {
                 responder.respond(status, 0);
                 return false;

@@ -42,32 +42,36 @@ public final class Memtable {
         if (rows.length == 0) {
             return;
         }
-        lowerMinTimestamp(key.tableId(), rows);
+        long maxStamp = recordTimes(key.tableId(), rows);
         int range = Tokens.getRange(key.token(), tablesByRange.length());
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
         if (table != null && slot >= 0) {
-            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor));
+            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor), maxStamp);
             return;
         }
         if (table == null || table.isFull()) {
             table = table == null ? new PartitionTable(INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
             tablesByRange.set(range, table);
         }
-        table.insertPartition(key, MemtablePartition.create(key, rows, editor));
+        table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxStamp);
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
     }
 
-    private void lowerMinTimestamp(int tableId, byte[] rows) {
+    /** Lowers the table's least timestamp, and returns the greatest stamp of the rows. */
+    private long recordTimes(int tableId, byte[] rows) {
+        long maxStamp = Long.MIN_VALUE;
         long minTimestamp = minTimestampsByTable.get(tableId);
         for (row.reset(rows); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {
+                maxStamp = Math.max(maxStamp, atom.stamp());
                 if (atom.timestamp() < minTimestamp) {
                     minTimestamp = atom.timestamp();
                     minTimestampsByTable.put(tableId, minTimestamp);
                 }
             }
         }
+        return maxStamp;
     }
 
     /** Returns the least timestamp written to the table, or {@link Long#MAX_VALUE}. */
@@ -108,7 +112,7 @@ public final class Memtable {
         return insertedBytes == 0;
     }
 
-    /** Returns the selected partitions, with atoms of any stamp. Does no work until the first one is requested. */
+    /** Returns the partitions that may have a selected atom, with atoms of any stamp. Does no work until the first one is requested. */
     public PartitionIterator scan(KeySelection selection) {
         return new MemtableScan(this, selection);
     }

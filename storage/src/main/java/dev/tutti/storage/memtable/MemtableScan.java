@@ -62,7 +62,7 @@ final class MemtableScan implements PartitionIterator {
         if (ranges.isEmpty()) {
             pendingRanges.pollFirstEntry();
         }
-        Objects.requireNonNull(memtable.getTable(range)).forEachPartition(tableId, partition -> {
+        Objects.requireNonNull(memtable.getTable(range)).forEachPartition(tableId, selection, partition -> {
             PartitionKey key = partition.copyKey(tableId);
             if (selection.includes(key)) {
                 sortedEntries.add(new Entry(key, partition));

@@ -2,6 +2,7 @@ package dev.tutti.storage.memtable;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.storage.rows.KeyHash;
+import dev.tutti.storage.rows.KeySelection;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * was written before its task was submitted.
  */
 final class PartitionTable {
-    /** Per slot, the table id in the high half and the key's hash in the low half. */
-    private final long[] tags;
+    /**
+     * Two words per slot, in one cache line: a tag with the table id in the high half and the key's hash in the low half,
+     * then the partition's greatest stamp.
+     */
+    private final long[] slotWords;
 
     /** See {@link MemtablePartition#toStored}. Storing a partition publishes its tag. */
     private final AtomicReferenceArray<@Nullable Object> partitions;
@@ -23,7 +27,7 @@ final class PartitionTable {
 
     /** @param capacity a power of two */
     PartitionTable(int capacity) {
-        tags = new long[capacity];
+        slotWords = new long[2 * capacity];
         partitions = new AtomicReferenceArray<>(capacity);
     }
 
@@ -34,56 +38,59 @@ final class PartitionTable {
     /** Returns the partition's slot, or a negative value. */
     int findSlot(PartitionKey key) {
         long tag = computeTag(key);
-        int mask = tags.length - 1;
+        int mask = partitions.length() - 1;
         for (int slot = (int) tag & mask; ; slot = (slot + 1) & mask) {
             Object stored = partitions.getAcquire(slot);
             if (stored == null) {
                 return -1;
             }
-            if (tags[slot] == tag && MemtablePartition.fromStored(stored).hasKeyBytes(key.bytes())) {
+            if (slotWords[2 * slot] == tag
+                    && MemtablePartition.fromStored(stored).hasKeyBytes(key.bytes())) {
                 return slot;
             }
         }
     }
 
     long touchHomeSlot(PartitionKey key) {
-        int slot = (int) computeTag(key) & (tags.length - 1);
-        return tags[slot] + (partitions.getPlain(slot) instanceof byte[] inline ? inline.length : 0);
+        int slot = (int) computeTag(key) & (partitions.length() - 1);
+        return slotWords[2 * slot] + (partitions.getPlain(slot) instanceof byte[] inline ? inline.length : 0);
     }
 
     MemtablePartition getPartition(int slot) {
         return MemtablePartition.fromStored(Objects.requireNonNull(partitions.getAcquire(slot)));
     }
 
-    void replacePartition(int slot, MemtablePartition partition) {
+    void replacePartition(int slot, MemtablePartition partition, long writeStamp) {
+        slotWords[2 * slot + 1] = Math.max(slotWords[2 * slot + 1], writeStamp);
         partitions.setRelease(slot, partition.toStored());
     }
 
     boolean isFull() {
-        return 3 * size >= 2 * tags.length;
+        return 3 * size >= 2 * partitions.length();
     }
 
-    void insertPartition(PartitionKey key, MemtablePartition partition) {
-        insertStored(computeTag(key), partition.toStored());
+    void insertPartition(PartitionKey key, MemtablePartition partition, long maxStamp) {
+        insertStored(computeTag(key), maxStamp, partition.toStored());
     }
 
-    private void insertStored(long tag, Object stored) {
-        int mask = tags.length - 1;
+    private void insertStored(long tag, long maxStamp, Object stored) {
+        int mask = partitions.length() - 1;
         int slot = (int) tag & mask;
         while (partitions.getPlain(slot) != null) {
             slot = (slot + 1) & mask;
         }
-        tags[slot] = tag;
+        slotWords[2 * slot] = tag;
+        slotWords[2 * slot + 1] = maxStamp;
         partitions.setRelease(slot, stored);
         size++;
     }
 
     PartitionTable createLargerCopy() {
-        var copy = new PartitionTable(2 * tags.length);
-        for (int slot = 0; slot < tags.length; slot++) {
+        var copy = new PartitionTable(2 * partitions.length());
+        for (int slot = 0; slot < partitions.length(); slot++) {
             Object stored = partitions.getPlain(slot);
             if (stored != null) {
-                copy.insertStored(tags[slot], stored);
+                copy.insertStored(slotWords[2 * slot], slotWords[2 * slot + 1], stored);
             }
         }
         return copy;
@@ -91,22 +98,25 @@ final class PartitionTable {
 
     /** Passes the table id of every partition, without touching the partitions. */
     void forEachTableId(IntConsumer action) {
-        for (int slot = 0; slot < tags.length; slot++) {
+        for (int slot = 0; slot < partitions.length(); slot++) {
             if (partitions.getAcquire(slot) != null) {
                 action.accept(getTableId(slot));
             }
         }
     }
 
-    void forEachPartition(int tableId, Consumer<MemtablePartition> action) {
-        for (int slot = 0; slot < tags.length; slot++) {
-            if (partitions.getAcquire(slot) != null && getTableId(slot) == tableId) {
+    /** Passes the partitions of a table that may have a selected stamp, without touching the others. */
+    void forEachPartition(int tableId, KeySelection selection, Consumer<MemtablePartition> action) {
+        for (int slot = 0; slot < partitions.length(); slot++) {
+            if (partitions.getAcquire(slot) != null
+                    && getTableId(slot) == tableId
+                    && selection.includesStamp(slotWords[2 * slot + 1])) {
                 action.accept(getPartition(slot));
             }
         }
     }
 
     private int getTableId(int slot) {
-        return (int) (tags[slot] >>> Integer.SIZE);
+        return (int) (slotWords[2 * slot] >>> Integer.SIZE);
     }
 }
