@@ -1,0 +1,58 @@
+# The simulator and what it found
+
+## Problem
+
+The design had been modelled for one cell, without crashes, ring changes, clocks or files. The bugs that matter need
+several faults in the right order, which tests on real processes reach too rarely and cannot repeat.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| Where to cut | Mock each module's neighbours; or run the whole node on simulated I/O | The whole `DataNode`. Most findings below lie between two modules |
+| Judging reads | Search for a linearization; or bound each cell | Last-write-wins makes each cell a register that only moves up, so a read is right if it shows a written atom at or above a lower bound. That needs no search, and takes about a tenth of a seed's CPU time |
+| Choosing faults | All kinds in every run; or a random subset | A subset. With all kinds at once the cluster is mostly unavailable, and few requests test anything |
+| Blocking tasks | Real threads under a scheduler; or atomic tasks | Atomic, with power loss at any disk operation inside one. Races between threads are left to other tests |
+| The audit | On, or off | Off unless an operator action starts it, because it would hide a faulty round |
+
+A seed runs about 35,000 events in about 0.25 s of CPU. The profile is flat; CBOR is the largest part, at a quarter.
+With a growing young generation a sixth of the CPU time went to page faults, so `bin/simulate` fixes its size.
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| `no progress`, 4 of the first 150 seeds | After a power loss of all nodes that also destroyed one acceptor's disk, the other acceptors waited for it forever, so its replacement could never be decided | An acceptor that a waiting replacement or removal names counts as having answered |
+| `no progress`, 1 in 1,000 | A proposer that stopped between a decision and its broadcast left the epoch unknown until an unrelated proposal | Acceptors complete an accepted entry that stays undecided |
+| `node stopped`, 3 in 100 | A node that started while a peer was down threw `ConcurrentModificationException`: a disconnect listener completed the start, which added a listener. The simulated and the real transport both had it | Copy-on-write lists |
+| `no progress`, 3 in 1,000 | After a failed sync the page cache held the last log frame, marked clean. The restart replayed it and appended after it, and a later power loss left a hole, which cost a range its only copy | Recovery writes the last frame again |
+| `a wrong clock served a request`, 1 in 300 | The time of a request was read on one loop, and the clock was checked on another, after it had been corrected | The clock is also checked before the hop |
+| `read went backwards`, 1 in 6,000 | Read repair counted a replica that had *superseded* the returned atom, although it lacked that write's other rows. One QUORUM read showed half of a write and the next missed the other half | A replica counts only if it has the very atoms; otherwise it pulls the partition |
+| `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
+| Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
+| `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7 |
+
+The read repair bug refutes a sentence of the design: "the answer is on a majority" is not enough when a replica may
+hold it only by supersession. It kept every cell monotonic, so only the check across a write's cells saw it.
+
+## Errors of the simulator itself
+
+| Failure | Cause | Change |
+|---|---|---|
+| `no progress: a read at ALL fails`, 5 in 100 | The operator had raised the replication factor above the node count, where ALL is rightly refused | Recovery lowers the factor to the node count before its reads |
+| `a wrong clock served a request` | Besides the bug above, the client read the node's clock outside the node's loop, even during a pause | It reads the clock in the task that sends the request, as the CQL layer does |
+
+## Wrong guess: uniform faults are enough
+
+The first 4,000 seeds showed no wrong answer in a read or a copy, which was too good. Removing safeguards showed why:
+without the seal, the wait after a restart, rollback fencing or epoch fencing, 200 to 300 seeds still passed. Loss and
+partitions hit all traffic alike, so nodes declare each other down before their copies or epochs can differ for long,
+and later writes to busy keys cover what went wrong. These additions followed:
+
+| Addition | Effect |
+|---|---|
+| Loss and delay of one kind of traffic; scans of the replicas against their watermarks during the faults; more keys and fewer reads in some runs | Removing the seal went from uncaught in 200 seeds to 132, and removing the wait after a restart to 5. The next sweep found the read repair bug |
+| Withholding metadata from one live node during a ring change | Aimed at epoch fencing |
+| Restoring a disk copied during the faults after the purge; one run in ten up to 40 s long | Aimed at rollback fencing and at the discard before a rebuild |
+
+[Testing](../docs/testing.md) has the current figures.
