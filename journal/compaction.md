@@ -1,0 +1,48 @@
+# Compaction strategy
+
+## Problem
+
+Every file that holds a partition costs a block read on a cache miss, and every merge costs about 0.45 µs of CPU per row,
+taken from the same budget as repair. Catch-up adds 140 million rows in minutes, so the cost of rewriting matters most just
+when the node can least afford it.
+
+## Options
+
+Both merge a run of files in which each is at most a ratio times the size of the smaller ones together.
+
+- **Size-tiered**: at least four files, ratio 1.25.
+- **Leveled**: at least two files, ratio 10, which keeps one file per level. Added in 80d854a and removed in be2b5b9.
+
+`StorageBenchmark` with 200 MiB of memory and 9 million rows (320 MB), three runs, CPU µs per operation:
+
+| | Size-tiered | Leveled |
+|---|---|---|
+| Loading, per row, all threads | 3.4, 3.2, 3.1 | 4.4, 4.5, 4.3 |
+| Point read, on the loop | 3.5, 3.2, 3.4 | 2.8, 3.0, 2.5 |
+| Blocks per point read | 0.29 | 0.25 |
+| Slice, on the loop | 4.3, 4.0, 4.4 | 4.5, 4.5, 4.2 |
+| Zipf overwrites, all threads | 3.7, 4.5, 3.9 | 2.8, 3.2, 3.5 |
+
+The last row is unreliable: compactions ran on into the read phases, and few happened at all. At this size the two are
+about even for zolt's mix. The difference grows with the data, which a calculation of the two rules over equal flushes
+without overwrites shows:
+
+| Flushes | Size-tiered: times written, mean files | Leveled: times written, mean files |
+|---|---|---|
+| 30 (1 GB) | 2.6, 3.0 | 8.9, 1.4 |
+| 1,200 (a 40 GB shard) | 5.7, 5.4 | 19.3, 2.4 |
+
+## Choice
+
+Size-tiered. Leveled would write a production shard three times as often to save a sixth of the block reads, since filters
+already exclude most small files and the partition cache absorbs the partitions that are in all of them.
+
+The price is space: a compaction needs room for its whole output, up to one shard's size. Runs of bounded files would remove
+that, and were not built.
+
+## Garbage
+
+Size tiers never reach the largest file of an idle table. Per-file tombstone thresholds were rejected, because a compaction
+that cannot purge (the shadowed rows are in another file) is chosen again at once. A full compaction can always purge, so the
+only question is how often to pay for one. It runs at an average rate proportional to the estimated share of garbage, which
+bounds the cost of a wrong estimate and still removes all garbage in the end.
