@@ -167,11 +167,16 @@ class RingChangeTest {
         return keys;
     }
 
-    /** Starts a node that takes its ranges from neighbor, the only other node of its rack. */
+    /** Starts a node in the rack that neighbor has had to itself, and waits until its ranges begin to move. */
     private static SimulatedNode join(Scenario scenario, SimulatedNode neighbor) {
         SimulatedNode joiner = scenario.cluster.addNode(neighbor.getRack());
         joiner.start();
-        scenario.simulation.runUntil(joiner::isServing);
+        scenario.simulation.runUntil(() -> joiner.isServing()
+                && scenario.cluster
+                        .getLatestMetadata()
+                        .requireNode(joiner.getNodeId())
+                        .state()
+                        .isPlaceable());
         return joiner;
     }
 }
