@@ -112,7 +112,7 @@ public final class Memtable {
         return insertedBytes == 0;
     }
 
-    /** Returns the partitions that may have a selected atom, with atoms of any stamp. Does no work until the first one is requested. */
+    /** Lazily returns the partitions that may have a selected atom, with atoms of any stamp. */
     public PartitionIterator scan(KeySelection selection) {
         return new MemtableScan(this, selection);
     }
