@@ -39,6 +39,26 @@
             <TUTTI_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Xmx768m</TUTTI_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
+        <executions>
+          <execution>
+            <!-- These tests mostly wait for failure detection and restarts, so two run at a time. -->
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>exclusive</excludedGroups>
+              <forkCount>2</forkCount>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- These run under load and allow no request to time out, so each has the machine to itself. -->
+            <id>exclusive-test</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>exclusive</groups>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

@@ -3,9 +3,11 @@ package dev.tutti.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("exclusive")
 class DemoTest {
     @Test
     void passesAndCleansUp(@TempDir Path directory) throws Exception {

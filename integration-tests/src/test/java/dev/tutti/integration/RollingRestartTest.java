@@ -2,8 +2,10 @@ package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("exclusive")
 class RollingRestartTest {
     @Test
     void causesNoClientErrorWithOrWithoutDrain() throws Exception {
