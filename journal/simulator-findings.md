@@ -30,7 +30,7 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `read went backwards`, 1 in 6,000 | Read repair counted a replica that had *superseded* the returned atom, although it lacked that write's other rows. One QUORUM read showed half of a write and the next missed the other half | A replica counts only if it has the very atoms; otherwise it pulls the partition |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
 | Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
-| `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7 |
+| `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7, and 100 to 1,000 takes 6 |
 
 The read repair bug refutes a sentence of the design: "the answer is on a majority" is not enough when a replica may
 hold it only by supersession. It kept every cell monotonic, so only the check across a write's cells saw it.
@@ -41,6 +41,8 @@ hold it only by supersession. It kept every cell monotonic, so only the check ac
 |---|---|---|
 | `no progress: a read at ALL fails`, 5 in 100 | The operator had raised the replication factor above the node count, where ALL is rightly refused | Recovery lowers the factor to the node count before its reads |
 | `a wrong clock served a request` | Besides the bug above, the client read the node's clock outside the node's loop, even during a pause | It reads the clock in the task that sends the request, as the CQL layer does |
+| Five ring scenarios, once joiners were admitted without ranges | They took a serving joiner for one whose ranges were moving | They wait for the move to begin |
+| The scenario of CASSANDRA-2434, once one acceptor collected fill reports | It stopped that acceptor when only it knew of the cutover, and allowed reads from just two nodes, which is no joint quorum | It waits until those two nodes know of the cutover |
 
 ## Wrong guess: uniform faults are enough
 

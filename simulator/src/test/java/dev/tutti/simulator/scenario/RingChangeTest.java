@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,7 +64,8 @@ class RingChangeTest {
         SimulatedNode joiner = join(scenario, displaced);
         scenario.cluster.apply(new RingChange.Decommission(displaced.getNodeId()));
         scenario.resumeRepair();
-        scenario.simulation.runUntil(() -> displaced.findMember() == null);
+        scenario.simulation.runUntil(() -> Stream.of(stale, joiner)
+                .allMatch(node -> node.getMetadata().getNodeByAddress(displaced.getAddress()) == null));
         scenario.getNode(0).getMachine().losePower();
         keys.forEach(key ->
                 assertThat(scenario.readFrom(List.of(stale, joiner), key)).containsExactly(1));
