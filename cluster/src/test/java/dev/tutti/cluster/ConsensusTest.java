@@ -9,10 +9,13 @@ import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -183,6 +186,32 @@ class ConsensusTest {
         assertThat(cluster.waitForFailure(first)).isNull();
 
         assertThat(cluster.get(2).getFailureReason(createKeyspace("second", 3))).isEqualTo(Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void makesEpochDurableBeforePublishingItWhenProcessWasKilledAfterRename() throws IOException {
+        TestCluster cluster = TestCluster.start(3);
+        Node node = cluster.get(0);
+        SimulatedDisk disk = node.machine.getDisk();
+        Path file = TestCluster.DIRECTORY.resolve("metadata");
+        byte[] oldContent = disk.readFile(file);
+        node.propose(createKeyspace("music", 3));
+        byte[] newContent = disk.readFile(file);
+        cluster.isolate(List.of(node));
+
+        // A power loss keeps an unsynced rename at random, so one trial would prove little.
+        for (int trial = 0; trial < 20; trial++) {
+            node.machine.killProcess();
+            FileSystem fileSystem = disk.mount();
+            fileSystem.replaceAtomically(file, oldContent);
+            fileSystem.replaceAtomically(file.resolveSibling("next"), newContent);
+            fileSystem.rename(file.resolveSibling("next"), file);
+            assertThat(node.start().getMetadata().getKeyspace("music")).isNotNull();
+
+            node.machine.losePower();
+
+            assertThat(node.start().getMetadata().getKeyspace("music")).isNotNull();
+        }
     }
 
     @Test

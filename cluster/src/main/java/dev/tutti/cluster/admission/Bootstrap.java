@@ -62,6 +62,8 @@ public final class Bootstrap {
     public CompletableFuture<Result> run() {
         return loop.submitBlocking(WorkClass.LOG, () -> {
                     fileSystem.createDirectories(directory);
+                    // The last process may have been killed between renaming a file and syncing the directory.
+                    fileSystem.syncDirectory(directory);
                     return new Stored(identityFile.read(), metadataFile.read(), voteFile.read());
                 })
                 .thenCompose(stored -> {
