@@ -13,11 +13,14 @@ import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.replica.Fence;
 import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.replica.ReplicaStatus;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Hinted handoff for short outages. Hints never count toward a quorum and are never needed for correctness: whatever
@@ -28,7 +31,8 @@ import java.util.concurrent.TimeUnit;
 public final class HintService {
     record HintBatch(List<Mutation> hints) {}
 
-    record HintReceipt(int hintCount) {}
+    /** @param appliedCount the hints that are durable; the replica refused the others, usually as sealed */
+    record HintReceipt(int appliedCount) {}
 
     private static final RpcMethod<HintBatch, HintReceipt> DELIVER =
             new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
@@ -88,28 +92,35 @@ public final class HintService {
 
     private CompletableFuture<HintReceipt> applyBatch(HintBatch batch) {
         return shard.scheduler()
-                .runOnLoop(JobKind.HINTS, () -> {
-                    batch.hints().forEach(this::applyHint);
-                    return new HintReceipt(batch.hints().size());
-                })
-                .thenCompose(receipt -> shard.storage().awaitDurable().thenApply(_ -> receipt));
+                .runOnLoop(
+                        JobKind.HINTS,
+                        () -> batch.hints().stream().map(this::applyHint).toList())
+                .thenCompose(Futures::collect)
+                .thenApply(outcomes -> new HintReceipt(Collections.frequency(outcomes, true)));
     }
 
-    /** Admits a hint like a live write, unless its range has moved away. A refusal is final. */
-    private void applyHint(Mutation hint) {
+    /** Admits a hint like a live write, unless its range has moved away. Completes with whether it is durable. */
+    private CompletableFuture<Boolean> applyHint(Mutation hint) {
         ClusterMetadata metadata = shard.metadata().refresh();
         TableMetadata table = metadata.getTable(hint.key().tableId());
         if (table == null) {
-            return;
+            return CompletableFuture.completedFuture(false);
         }
         int range = Tokens.getRange(hint.key().token(), metadata.getRangeCount());
         ReplicaSet replicas = metadata.getReplicaSet(table.keyspaceId(), range);
         int nodeId = shard.cluster().getLocalNodeId();
+        var isApplied = new CompletableFuture<Boolean>();
         if (replicas.isMember(nodeId)
                 && metadata.getEndpoint(nodeId, range).equals(shard.rpc().getLocalEndpoint())) {
             replica.write(
-                    new Fence(metadata.getEpoch(), replicas.version()), hint, hint.computeTimes(), (_, _, _) -> {});
+                    new Fence(metadata.getEpoch(), replicas.version()),
+                    hint,
+                    hint.computeTimes(),
+                    (status, _, _) -> isApplied.complete(status == ReplicaStatus.OK));
+        } else {
+            isApplied.complete(false);
         }
+        return isApplied;
     }
 
     /** Exists from a replica's first missed write until it has taken all its hints or left the cluster. */
@@ -142,12 +153,15 @@ public final class HintService {
             storedBytes += queue.getSizeBytes() - previousBytes;
             return shard.rpc()
                     .call(target, DELIVER, new HintBatch(hints), DELIVERY_TIMEOUT_NANOS)
-                    .handle((_, failure) -> failure == null)
-                    .thenCompose(isDelivered -> isDelivered ? handleDelivered(hints) : handleUndelivered(hints));
+                    .handle((receipt, failure) ->
+                            failure == null ? handleReceipt(hints, receipt) : handleUndelivered(hints))
+                    .thenCompose(Function.identity());
         }
 
-        private CompletableFuture<Boolean> handleDelivered(List<Mutation> hints) {
-            deliveredCount += hints.size();
+        /** A refusal is final. */
+        private CompletableFuture<Boolean> handleReceipt(List<Mutation> hints, HintReceipt receipt) {
+            deliveredCount += receipt.appliedCount();
+            droppedCount += hints.size() - receipt.appliedCount();
             lastProgressNanos = shard.getMonotonicNanos();
             return CompletableFuture.completedFuture(continueIf(queue.getCount() > 0));
         }

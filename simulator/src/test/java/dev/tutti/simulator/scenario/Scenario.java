@@ -11,6 +11,7 @@ import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.ReplicaInspector;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -41,11 +42,12 @@ final class Scenario {
 
     /** Forms a cluster whose nodes are in three racks. Hints are held back until {@link #resumeHints}. */
     Scenario(long seed, int nodeCount, int replicationFactor) {
+        this(seed, Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds()));
+    }
+
+    Scenario(long seed, ClusterLayout layout) {
         simulation = new Simulation(seed);
-        cluster = new SimulatedCluster(
-                simulation,
-                Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds()),
-                new History(simulation));
+        cluster = new SimulatedCluster(simulation, layout, new History(simulation));
         cluster.form();
         converge();
         areHintsPaused = true;

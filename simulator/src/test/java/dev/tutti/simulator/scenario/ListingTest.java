@@ -1,0 +1,103 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.ListCommand;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Pages of partition keys, which span ranges and merge the keys of several replicas. */
+class ListingTest {
+    private static final int[] PAGE_LIMITS = {1, 2, 3, 7, 40, 1_000};
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode coordinator = scenario.getNode(0);
+    private final List<PartitionKey> keys =
+            IntStream.range(0, 40).mapToObj(scenario::createKey).sorted().toList();
+    private final int tableId = keys.getFirst().tableId();
+
+    @Test
+    void listsEveryKeyOnceWhenEachIsOnOneReplica() {
+        scenario.pauseRepair();
+        for (int index = 0; index < keys.size(); index++) {
+            scenario.writeOnlyTo(List.of(scenario.getNode(index % 3)), keys.get(index), scenario.createValue(0, 1));
+        }
+
+        assertListing(Long.MIN_VALUE, Long.MAX_VALUE, null, keys);
+    }
+
+    @Test
+    void includesBothBoundsOfTokenSpanAndExcludesAfterKey() {
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        long firstToken = keys.get(5).token();
+        long lastToken = keys.get(30).token();
+
+        assertListing(firstToken, lastToken, null, keys.subList(5, 31));
+        assertListing(firstToken + 1, lastToken - 1, null, keys.subList(6, 30));
+        assertListing(firstToken, lastToken, keys.get(2), keys.subList(5, 31));
+        assertListing(firstToken, lastToken, keys.get(5), keys.subList(6, 31));
+        assertListing(firstToken, lastToken, keys.get(35), List.of());
+    }
+
+    @Test
+    void skipsEmptyRangesWithinOnePage() {
+        scenario.writeToAll(keys.getLast(), scenario.createValue(0, 1));
+
+        assertThat(requestPage(new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10)))
+                .isEqualTo(new PartitionPage(List.of(keys.getLast()), null));
+    }
+
+    @Test
+    void failsInsteadOfOmittingKeysWhenReplicaIsDown() {
+        scenario.getNode(2).getMachine().losePower();
+
+        assertThat(requestPage(new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10)))
+                .isInstanceOf(RequestFailure.class);
+    }
+
+    private void assertListing(
+            long firstToken, long lastToken, @Nullable PartitionKey afterKey, List<PartitionKey> expected) {
+        for (int limit : PAGE_LIMITS) {
+            var listedKeys = new ArrayList<PartitionKey>();
+            for (var command = new ListCommand(tableId, firstToken, lastToken, afterKey, limit); command != null; ) {
+                var page = (PartitionPage) requestPage(command);
+                command = page.next();
+                assertThat(page.keys()).hasSizeBetween(command == null ? 0 : 1, limit);
+                listedKeys.addAll(page.keys());
+            }
+            assertThat(listedKeys).as("limit=%d", limit).isEqualTo(expected);
+        }
+    }
+
+    /** Lists at ALL, and returns the {@link PartitionPage} or the {@link RequestFailure}. */
+    private Object requestPage(ListCommand command) {
+        var outcome = new CompletableFuture<Object>();
+        var callback = new RequestCallback<PartitionPage>() {
+            @Override
+            public void onSuccess(PartitionPage page) {
+                outcome.complete(page);
+            }
+
+            @Override
+            public void onFailure(RequestFailure failure) {
+                outcome.complete(failure);
+            }
+        };
+        var service = coordinator.getDataNode().getDataServices().getFirst();
+        coordinator
+                .getProcess()
+                .getLoop(0)
+                .execute(() -> service.listPartitions(command, ConsistencyLevel.ALL, callback));
+        return scenario.simulation.await(outcome);
+    }
+}
