@@ -143,11 +143,6 @@ public final class ClusterMetadata {
         return tableId < tablesById.length && getTable(tableId) == null;
     }
 
-    /** Returns true for a dropped id, and false for a live one or one of a later epoch. */
-    public boolean isKeyspaceDropped(int keyspaceId) {
-        return keyspaceId < keyspacesById.length && getKeyspace(keyspaceId) == null;
-    }
-
     /** Returns a value that changes with every schema statement. */
     public UUID getSchemaVersion() {
         return UUID.nameUUIDFromBytes(

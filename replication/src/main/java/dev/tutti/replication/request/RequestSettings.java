@@ -15,8 +15,4 @@ public record RequestSettings(
         Duration timeout, Duration minHedgeDelay, int maxInFlightCount, long maxInFlightBytes, long maxHintBytes) {
     public static final RequestSettings DEFAULT =
             new RequestSettings(Duration.ofSeconds(2), Duration.ofNanos(1_500_000), 8192, 64 << 20, 16 << 20);
-
-    public RequestSettings withMaxHintBytes(long newMaxHintBytes) {
-        return new RequestSettings(timeout, minHedgeDelay, maxInFlightCount, maxInFlightBytes, newMaxHintBytes);
-    }
 }

@@ -50,6 +50,6 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
 
     @Override
     String describeShortfall(String cause) {
-        return "The outcome of the write is unknown; consistency level " + consistency + " was not confirmed: " + cause;
+        return "consistency level " + consistency + " was not confirmed: " + cause;
     }
 }

@@ -1,0 +1,52 @@
+package dev.tutti.replication.scheduler;
+
+import static dev.tutti.replication.scheduler.BackgroundController.MAX_SHARE;
+import static dev.tutti.replication.scheduler.BackgroundController.MIN_SHARE;
+import static dev.tutti.replication.scheduler.BackgroundController.PERIOD_NANOS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class BackgroundControllerTest {
+    /** The monotonic clock overflows during the first period. */
+    private long nowNanos = Long.MAX_VALUE - 1;
+
+    private final BackgroundController controller = new BackgroundController(nowNanos);
+    private final double initialShare = controller.getShare();
+
+    @Test
+    void decreasesToMinimumWhileRequestsAreSlowAndRecoversAfterwards() {
+        reportPeriods(100, 1_000, 500);
+        assertThat(controller.getShare()).isEqualTo(MIN_SHARE);
+
+        reportPeriods(1, 1_000, 0);
+        assertThat(controller.getShare()).isStrictlyBetween(MIN_SHARE, initialShare);
+
+        reportPeriods(1_000, 1_000, 0);
+        assertThat(controller.getShare()).isEqualTo(MAX_SHARE);
+    }
+
+    @Test
+    void ignoresSlowRequestsThatAreFewInNumberOrInProportion() {
+        reportPeriods(1, 2, 2);
+        reportPeriods(1, 100_000, 10);
+
+        assertThat(controller.getShare()).isGreaterThan(initialShare);
+    }
+
+    @Test
+    void combinesReportsOfAllShardsWithinPeriod() {
+        controller.report(nowNanos + 1, 500, 500);
+        assertThat(controller.getShare()).isEqualTo(initialShare);
+
+        reportPeriods(1, 500, 0);
+        assertThat(controller.getShare()).isLessThan(initialShare);
+    }
+
+    private void reportPeriods(int periodCount, long requestCount, long slowCount) {
+        for (int period = 0; period < periodCount; period++) {
+            nowNanos += PERIOD_NANOS;
+            controller.report(nowNanos, requestCount, slowCount);
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package dev.tutti.replication.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.Clock;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.core.simulation.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+class PacedSchedulerTest {
+    private static final long MILLISECOND_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SLICE_NANOS = 5 * MILLISECOND_NANOS;
+    private static final Duration WINDOW = Duration.ofSeconds(5);
+
+    private final Simulation simulation = new Simulation(1);
+    private final EventLoop loop =
+            new MeteredLoop(simulation.addMachine("10.0.0.1").startProcess().getLoop(0));
+    private final BackgroundController controller =
+            new BackgroundController(loop.getClock().getMonotonicNanos());
+    private final PacedScheduler scheduler = new PacedScheduler(loop, controller);
+    private long cpuNanos;
+
+    @Test
+    void usesMaximumShareWithoutLiveRequests() {
+        startEndlessJob(JobKind.REPAIR);
+
+        assertThat(measureShare()).isCloseTo(BackgroundController.MAX_SHARE, withinPercentage(5));
+    }
+
+    @Test
+    void usesMinimumShareWhileLiveRequestsAreSlow() {
+        startSlowRequests();
+        startEndlessJob(JobKind.REPAIR);
+        startEndlessJob(JobKind.COMPACTION);
+
+        assertThat(measureShare()).isCloseTo(BackgroundController.MIN_SHARE, withinPercentage(5));
+    }
+
+    @Test
+    void doesNotPaceFlushes() {
+        startSlowRequests();
+        startEndlessJob(JobKind.FLUSH);
+
+        assertThat(measureShare()).isGreaterThan(BackgroundController.MAX_SHARE);
+    }
+
+    @Test
+    void reportsFailedSlicesAndRunsLaterOnes() {
+        var expected = new IOException("slice failed");
+        for (int index = 0; index < 10; index++) {
+            CompletableFuture<?> slice = scheduler.runBlocking(JobKind.REPAIR, () -> {
+                throw expected;
+            });
+            Throwable actual = simulation.await(slice.handle((_, failure) -> Futures.unwrap(failure)));
+            assertThat(actual).isSameAs(expected);
+        }
+    }
+
+    private void startEndlessJob(JobKind kind) {
+        loop.requireSuccess(Futures.repeatWhile(
+                loop,
+                () -> scheduler
+                        .runOnLoop(kind, () -> cpuNanos += SLICE_NANOS)
+                        .thenCompose(_ -> loop.delay(MILLISECOND_NANOS))
+                        .thenApply(_ -> true)));
+    }
+
+    /** One request in five is slow, so the median stays low. */
+    private void startSlowRequests() {
+        loop.scheduleRepeatedly(MILLISECOND_NANOS, () -> {
+            for (int index = 0; index < 5; index++) {
+                scheduler.recordLatency(loop.getClock().getMonotonicNanos(), index == 0 ? 100 * MILLISECOND_NANOS : 0);
+            }
+        });
+    }
+
+    /** Returns the processor time of the slices per elapsed time, once the controller has settled. */
+    private double measureShare() {
+        simulation.runFor(WINDOW);
+        long startCpuNanos = cpuNanos;
+        simulation.runFor(WINDOW);
+        return (double) (cpuNanos - startCpuNanos) / WINDOW.toNanos();
+    }
+
+    /** A simulated loop whose clock shows cpuNanos as its processor time. */
+    private final class MeteredLoop implements EventLoop, Clock {
+        private final EventLoop delegate;
+
+        MeteredLoop(EventLoop delegate) {
+            this.delegate = delegate;
+        }
+
+        @Override
+        public long getThreadCpuNanos() {
+            return cpuNanos;
+        }
+
+        @Override
+        public long getWallMicros() {
+            return delegate.getClock().getWallMicros();
+        }
+
+        @Override
+        public long getMonotonicNanos() {
+            return delegate.getClock().getMonotonicNanos();
+        }
+
+        @Override
+        public Clock getClock() {
+            return this;
+        }
+
+        @Override
+        public RandomGenerator getRandom() {
+            return delegate.getRandom();
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            delegate.execute(task);
+        }
+
+        @Override
+        public Cancellable schedule(long delayNanos, Runnable task) {
+            return delegate.schedule(delayNanos, task);
+        }
+
+        @Override
+        public void runAfterBatch(Runnable task) {
+            delegate.runAfterBatch(task);
+        }
+
+        @Override
+        public <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task) {
+            return delegate.submitBlocking(workClass, task);
+        }
+    }
+}
