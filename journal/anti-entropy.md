@@ -48,3 +48,33 @@ second of stamp. It had been modelled for one cell, without crashes or ring chan
 | Simulator: "a former owner keeps data" | A transfer committed its file after the range had moved away and been discarded | Running imports are counted per range, beyond the life of the replica, and cleanup waits for them |
 | `ReadinessTest` | An idle peer witnessed a writing shard only every 4 s, so a rollback of that length went unnoticed | Round requests carry the position too |
 | Debug log of a real cluster | Totals started at random values, so all six pairs of a new keyspace scanned its first 900,000 rows, for 23 s | Copies that have been empty since the keyspace was created start at zero |
+| Simulator: "read went backwards" | A read saw an atom at a filling replica, which discarded it before the read repair pulled from there; the repair succeeded without it | Such a replica does not answer while it holds atoms that it may discard |
+| 15 nodes joining 150 under load | That fix failed 0.5% of requests for 10 s: cold joiners took that long to finish one flush per peer's seal | One discard serves all ranges, and reads and read repairs wait up to 1.5 s for it. Not measured again at that size |
+| Simulator: a watermark stopped | Microseconds derived from a monotonic clock that overflowed put the seal clock 17 years back | It counts from its own creation |
+| Power loss of six loaded machines | Ranges stayed unreadable for a minute, since the pulls that confirm them were paced | A pull is not paced while its range has no read quorum |
+
+## Catch-up speed
+
+Three nodes with two virtual CPUs each, 20,000 operations/s of live load, 3 million missed rows of 70 bytes, on a host
+whose other work kept the healthy p99 at 3 to 6 ms. One run per line, so differences under 30% mean nothing.
+
+| Change | Rows/s into the returning node |
+|---|---|
+| First version | 160,000 |
+| Background time shared by weight, 3:1 over compaction, instead of by turns | 145,000 |
+
+The guess behind the second line was that each page waited for three compaction slices. It was wrong as the main cause.
+Logging each slice showed the receiver at 0.35 µs of CPU per row and the sources at about 0.5 µs, so the path could move
+two million rows a second. But the latency controller sat at its floor of 0.2, charged elapsed time, and ran threads at
+nice 19, so repair got 6 to 11% of a core. On a busy single core it got 1.5%, and a returned rack never caught up. The
+scheduler now charges CPU time at a higher priority. The weights stay, because with them repair has three quarters of the
+floor while compaction is busy with the ingested files.
+
+With skewed writes the cost is elsewhere. In a profile of 700,000 missed writes, which merge into 270,000 rows, a third
+to a half of the scan time went to sorting memtable partitions that had no recent atom, and half of all convergence time
+was spent on the event loop in passes over 4,096 ranges. Memtable slots now hold their greatest stamp, the encoder
+visits each range once, and one pass finds the ranges with work. These were measured only together; see
+`docs/convergence.md`.
+
+A returning replica waits at most 3 s for its peers to pull first. In these runs they took 5 to 10 s, because the
+returning JVM was cold, so the first 16 to 350 ranges of the backlog were scanned by a second pair.
