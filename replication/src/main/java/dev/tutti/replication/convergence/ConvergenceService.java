@@ -63,13 +63,14 @@ public final class ConvergenceService implements Convergence {
         StateStore.SealState sealState = store.loadSeal();
         purgeRules = new PurgeRules(context, table, sealState.timestampFloors());
         sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
-        rounds = new RoundRunner(context, table, store, sealer, bootHistory, this::scheduleAdvance);
+        waiters = new ProgressWaiters(context, table);
+        rounds = new RoundRunner(context, table, store, sealer, bootHistory, waiters, this::scheduleAdvance);
         pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::scheduleAdvance);
         discarder = new Discarder(context, table, store, sealer, this::scheduleAdvance);
         partitionRepairer = new PartitionRepairer(context, table, discarder);
         readiness = new ReadinessTracker(context, table, store);
         auditor = new Auditor(context, table);
-        waiters = new ProgressWaiters(context, table);
+
         table.update(sealer.getDurableSeal(), store::restoreKeyspace);
         store.restoreWitnesses(table);
         readiness.onMetadataChanged();
@@ -235,9 +236,14 @@ public final class ConvergenceService implements Convergence {
         }
     }
 
+    private boolean isRepairRequested() {
+        return waiters.isRepairRequested()
+                || table.getPeers().stream().anyMatch(peer -> peer.isReachable && peer.isRepairing);
+    }
+
     private Pace choosePace() {
         long lagStamp = sealer.getLagStamp();
-        boolean isWaiting = waiters.isRepairRequested() || readiness.hasFillTasks();
+        boolean isWaiting = isRepairRequested() || readiness.hasFillTasks();
         isCaughtUp = true;
         for (RangeReplica replica : table.getReplicas()) {
             boolean isLagging = replica.durableWatermark < lagStamp;
@@ -270,7 +276,7 @@ public final class ConvergenceService implements Convergence {
                 .filter(RangeReplica::hasPendingWork)
                 .toList();
         discarder.startDiscards(pending);
-        pulls.startPulls(pending, context.settings().isEnabled() || waiters.isRepairRequested());
+        pulls.startPulls(pending, context.settings().isEnabled() || isRepairRequested());
         readiness.promoteReplicas(pending);
         waiters.completeWaiters();
     }

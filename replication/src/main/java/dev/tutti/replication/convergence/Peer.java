@@ -30,6 +30,9 @@ final class Peer {
     /** Whether the peer has been running since before this shard last stopped. */
     boolean hasOutlastedRestart;
 
+    /** Whether an operator waits for the peer's watermarks. */
+    boolean isRepairing;
+
     boolean isRoundRunning;
     boolean isRoundRequested;
     boolean isReachable;

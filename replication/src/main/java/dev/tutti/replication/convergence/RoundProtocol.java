@@ -9,8 +9,9 @@ final class RoundProtocol {
     /**
      * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
      * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a new version
+     * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
      */
-    record RoundRequest(long seal, Witness position, boolean asksForRound) {}
+    record RoundRequest(long seal, Witness position, boolean asksForRound, boolean isRepairing) {}
 
     /**
      * What two shards know of each other's disks.

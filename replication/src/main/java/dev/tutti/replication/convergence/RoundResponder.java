@@ -37,6 +37,9 @@ final class RoundResponder {
     void start(Consumer<Peer> roundStarter) {
         context.rpc().register(RoundProtocol.ROUND, (sender, request) -> {
             Peer peer = table.getPeer(sender);
+            if (peer != null) {
+                peer.isRepairing = request.isRepairing();
+            }
             if (peer != null
                     && (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable)) {
                 roundStarter.accept(peer);

@@ -29,6 +29,7 @@ final class RoundRunner {
     private final StateStore store;
     private final Sealer sealer;
     private final BootHistory bootHistory;
+    private final ProgressWaiters waiters;
     private final Runnable progressListener;
     private long roundCount;
 
@@ -38,7 +39,9 @@ final class RoundRunner {
             StateStore store,
             Sealer sealer,
             BootHistory bootHistory,
+            ProgressWaiters waiters,
             Runnable progressListener) {
+        this.waiters = waiters;
         this.context = context;
         this.table = table;
         this.store = store;
@@ -109,7 +112,8 @@ final class RoundRunner {
         var request = new RoundRequest(
                 sealer.getDurableSeal(),
                 bootHistory.createWitness(context.storage().getDurablePosition()),
-                peer.needsReturnRound);
+                peer.needsReturnRound,
+                waiters.isRepairRequested());
         return context.rpc()
                 .call(
                         peer.endpoint,

@@ -39,6 +39,13 @@ class WithoutAntiEntropyTest {
     }
 
     @Test
+    void repairAtOneNodeMakesItsPeersPull() {
+        scenario.simulation.await(first.call(node -> node.repair(false)));
+
+        scenario.requireAllCopies(key, 3);
+    }
+
+    @Test
     void deliversHintToReplicaThatMissedWrite() {
         scenario.resumeHints();
         scenario.simulation.runFor(Duration.ofSeconds(5));
