@@ -12,6 +12,8 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. It admits
@@ -19,6 +21,9 @@ import dev.tutti.replication.replica.ReplicaStatus;
  * shard's event loop.
  */
 public final class Coordinator {
+    private static final int MAX_FAILED_PER_TASK = 32;
+    private static final long FAIL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
     final ShardContext shard;
     final Replica replica;
     final HintService hints;
@@ -132,13 +137,25 @@ public final class Coordinator {
     }
 
     private void handleDisconnect(Endpoint endpoint) {
-        for (Attempt attempt : attempts.copyAll()) {
+        failAttempts(endpoint, attempts.copyAll());
+    }
+
+    /** A dying peer is silent for a while first, so thousands of writes may wait for it; they are failed in batches. */
+    private void failAttempts(Endpoint endpoint, List<Attempt> candidates) {
+        int batchSize = Math.min(candidates.size(), MAX_FAILED_PER_TASK);
+        for (Attempt attempt : candidates.subList(0, batchSize)) {
             Peer[] peers = attempt.route.peers;
             for (int slot = 0; slot < peers.length; slot++) {
                 if (peers[slot].endpoint.equals(endpoint)) {
                     attempt.receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
                 }
             }
+        }
+        if (batchSize < candidates.size()) {
+            shard.loop()
+                    .schedule(
+                            FAIL_INTERVAL_NANOS,
+                            () -> failAttempts(endpoint, candidates.subList(batchSize, candidates.size())));
         }
     }
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells Linux which threads a request waits for. Those get a short time slice, with which they preempt others on
- * wakeup (Linux 6.12 and later). The rest keep about a third of a contended processor, so they always progress; see
+ * wakeup (Linux 6.12 and later). The rest run at a higher nice value; see
  * journal/outage-latency.md. Does nothing on other systems. Thread-safe.
  */
 public final class ThreadPriorities {
@@ -41,8 +41,11 @@ public final class ThreadPriorities {
     private enum Priority {
         /** SCHED_OTHER. */
         FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
-        /** SCHED_BATCH. */
-        BACKGROUND(3, 3, TimeUnit.MICROSECONDS.toNanos(700));
+        /**
+         * SCHED_BATCH. The loops use at most half of several processors, so the other half serves this class. On a single
+         * processor it needs a real share, or catch-up never ends under load.
+         */
+        BACKGROUND(3, Runtime.getRuntime().availableProcessors() > 1 ? 12 : 2, TimeUnit.MICROSECONDS.toNanos(700));
 
         private final int policy;
         private final int nice;
