@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.UnsupportedFormatException;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.simulation.SimulatedDisk.Image;
-import dev.tutti.storage.file.UnsupportedFormatException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

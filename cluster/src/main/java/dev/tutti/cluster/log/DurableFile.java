@@ -1,7 +1,7 @@
 package dev.tutti.cluster.log;
 
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.DiskFullException;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -16,13 +16,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A small file that is replaced as a whole. Its two halves are equal copies of {@code checksum, formatVersion,
- * content}, so damage to one place loses nothing. Confined to the control loop, but for {@link #read}.
+ * A small file in {@link MirroredFormat} that is replaced as a whole. Confined to the control loop, but for {@link #read}.
  */
 public final class DurableFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DurableFile.class);
-    private static final int FORMAT_VERSION = 1;
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    private static final MirroredFormat FORMAT = new MirroredFormat(1);
     private static final long DISK_FULL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** @param content null if the file is absent or both copies are damaged */
@@ -49,23 +47,14 @@ public final class DurableFile {
             return new Reading(null, false);
         }
         byte[] file = fileSystem.readAllBytes(path);
-        int copyLength = file.length / 2;
-        for (int offset : new int[] {0, copyLength}) {
-            if (copyLength >= HEADER_BYTES && Bytes.getInt(file, offset) == computeChecksum(file, offset, copyLength)) {
-                int version = Bytes.getInt(file, offset + Integer.BYTES);
-                if (version != FORMAT_VERSION) {
-                    throw new IOException(path + " has formatVersion=" + version + ", expected " + FORMAT_VERSION);
-                }
-                byte[] content = Arrays.copyOfRange(file, offset + HEADER_BYTES, offset + copyLength);
-                if (!Arrays.equals(file, 0, copyLength, file, copyLength, file.length)) {
-                    LOGGER.warn("{} has one damaged copy; rewriting it", path);
-                    tryReplace(content);
-                }
-                return new Reading(content, false);
-            }
+        byte[] content = FORMAT.decode(file, path);
+        if (content == null) {
+            LOGGER.error("both copies in {} are damaged", path);
+        } else if (!Arrays.equals(file, FORMAT.encode(content))) {
+            LOGGER.warn("{} has one damaged copy; rewriting it", path);
+            tryReplace(content);
         }
-        LOGGER.error("both copies in {} are damaged", path);
-        return new Reading(null, true);
+        return new Reading(content, content == null);
     }
 
     /**
@@ -103,27 +92,12 @@ public final class DurableFile {
     }
 
     private boolean tryReplace(byte[] content) throws IOException {
-        byte[] copy = new ByteWriter(HEADER_BYTES + content.length)
-                .writeInt(0)
-                .writeInt(FORMAT_VERSION)
-                .writeBytes(content)
-                .toByteArray();
-        Bytes.putInt(copy, 0, computeChecksum(copy, 0, copy.length));
         try {
-            fileSystem.replaceAtomically(
-                    path,
-                    new ByteWriter(2 * copy.length)
-                            .writeBytes(copy)
-                            .writeBytes(copy)
-                            .toByteArray());
+            fileSystem.replaceAtomically(path, FORMAT.encode(content));
             return true;
         } catch (DiskFullException e) {
             LOGGER.warn("cannot write {} yet: {}", path, e.getMessage());
             return false;
         }
-    }
-
-    private static int computeChecksum(byte[] file, int copyOffset, int copyLength) {
-        return Bytes.computeChecksum(file, copyOffset + Integer.BYTES, copyLength - Integer.BYTES);
     }
 }

@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.bytes.UnsupportedFormatException;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.FileHandle;

@@ -1,4 +1,4 @@
-package dev.tutti.storage.file;
+package dev.tutti.core.bytes;
 
 import java.io.IOException;
 import java.nio.file.Path;

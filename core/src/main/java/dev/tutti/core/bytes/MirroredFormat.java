@@ -1,0 +1,46 @@
+package dev.tutti.core.bytes;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of a small file that must survive local damage: two equal halves, each {@code checksum (4), version (4),
+ * content}.
+ */
+public record MirroredFormat(int version) {
+    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+    public byte[] encode(byte[] content) {
+        var output = new ByteWriter(2 * (HEADER_BYTES + content.length))
+                .writeInt(0)
+                .writeInt(version)
+                .writeBytes(content);
+        Bytes.putInt(output.array(), 0, computeChecksum(output.array(), 0, output.length()));
+        return output.writeBytes(output.array(), 0, output.length()).toByteArray();
+    }
+
+    /**
+     * Returns the content of the first intact half of encoded, or null if both are damaged.
+     *
+     * @param file names the source of encoded in the exception
+     * @throws UnsupportedFormatException if that half has another version
+     */
+    public byte @Nullable [] decode(byte[] encoded, Path file) throws UnsupportedFormatException {
+        int length = encoded.length / 2;
+        for (int start = 0; length >= HEADER_BYTES && start <= length; start += length) {
+            if (Bytes.getInt(encoded, start) == computeChecksum(encoded, start, length)) {
+                int actualVersion = Bytes.getInt(encoded, start + Integer.BYTES);
+                if (actualVersion != version) {
+                    throw new UnsupportedFormatException(file, actualVersion, version);
+                }
+                return Arrays.copyOfRange(encoded, start + HEADER_BYTES, start + length);
+            }
+        }
+        return null;
+    }
+
+    private static int computeChecksum(byte[] encoded, int start, int length) {
+        return Bytes.computeChecksum(encoded, start + Integer.BYTES, length - Integer.BYTES);
+    }
+}
