@@ -23,7 +23,11 @@ public final class TestNetwork {
     private TestNetwork() {}
 
     public static int findFreePort() {
-        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(FIRST_ADDRESS))) {
+        return findFreePort(FIRST_ADDRESS);
+    }
+
+    public static int findFreePort(String address) {
+        try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(address))) {
             return socket.getLocalPort();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
