@@ -28,6 +28,9 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 3 in 1,000 | After a failed sync the page cache held the last log frame, marked clean. The restart replayed it and appended after it, and a later power loss left a hole, which cost a range its only copy | Recovery writes the last frame again |
 | `a wrong clock served a request`, 1 in 300 | The time of a request was read on one loop, and the clock was checked on another, after it had been corrected | The clock is also checked before the hop |
 | `read went backwards`, 1 in 6,000 | Read repair counted a replica that had *superseded* the returned atom, although it lacked that write's other rows. One QUORUM read showed half of a write and the next missed the other half | A replica counts only if it has the very atoms; otherwise it pulls the partition |
+| `write partly visible`, 1 in 10,000 | A corrupt block held some rows of a write that no other replica had. The rebuild kept the rows in the neighbouring blocks and spread half of the write | Storage hides the block's partitions in the whole file. Discarding the whole range was rejected: it loses more when the copy is the only one |
+| `node stopped`, 1 in 10,000 | A seed with stale metadata told a replacement that no member had the address, which is final | The seed has an empty change decided before it refuses |
+| `no progress`, 1 in 20,000 | A decommissioned node restarted after every member that it knew had left too, and ran forever without learning of it | A node that sees no live peer asks its seeds for later epochs |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
 | Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
 | `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7, and 100 to 1,000 takes 6 |
@@ -41,6 +44,7 @@ hold it only by supersession. It kept every cell monotonic, so only the check ac
 |---|---|---|
 | `no progress: a read at ALL fails`, 5 in 100 | The operator had raised the replication factor above the node count, where ALL is rightly refused | Recovery lowers the factor to the node count before its reads |
 | `a wrong clock served a request` | Besides the bug above, the client read the node's clock outside the node's loop, even during a pause | It reads the clock in the task that sends the request, as the CQL layer does |
+| `no progress: nodes are not serving`, 1 in 20,000 | A joiner's only seed was decommissioned before admitting it | The supervisor restarts such a node with current seeds, as an operator must |
 | Five ring scenarios, once joiners were admitted without ranges | They took a serving joiner for one whose ranges were moving | They wait for the move to begin |
 | The scenario of CASSANDRA-2434, once one acceptor collected fill reports | It stopped that acceptor when only it knew of the cutover, and allowed reads from just two nodes, which is no joint quorum | It waits until those two nodes know of the cutover |
 

@@ -32,6 +32,7 @@ import org.slf4j.LoggerFactory;
 /** Wires the metadata log, Paxos and gossip together on the control loop, and lets other threads use them. */
 public final class ClusterMember implements ClusterService {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMember.class);
+    private static final double SEED_CHECK_INTERVALS = 10;
     /** Lets the other nodes learn that this one has left, and so stop sending to it, before it stops. */
     private static final double DEPARTURE_DELAY_INTERVALS = 2;
 
@@ -74,6 +75,17 @@ public final class ClusterMember implements ClusterService {
                 board::isAlive);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
+        loop.scheduleRepeatedly(
+                context.toNanos(SEED_CHECK_INTERVALS), () -> fetchFromSeedsIfIsolated(settings.seeds()));
+    }
+
+    /** Every member that this node knows may have left while it was away, in which case no gossip reaches it. */
+    private void fetchFromSeedsIfIsolated(List<String> seeds) {
+        List<NodeInfo> nodes = getMetadata().getNodes();
+        if (nodes.size() > 1
+                && nodes.stream().noneMatch(node -> node.id() != localNode.id() && board.isAlive(node.id()))) {
+            seeds.forEach(seed -> fetcher.noticeEpoch(context.log().getHeadEpoch() + 1, seed));
+        }
     }
 
     /**

@@ -144,6 +144,21 @@ class DamageTest {
     }
 
     @Test
+    void hidesWholePartitionOfCorruptBlockInItsFile() {
+        fixture.writeFile(IntStream.range(0, 200)
+                .mapToObj(row -> createInsert(createKey(1), row, 7))
+                .toList());
+        fixture.writeFile(List.of(createInsert(createKey(1), 0, 5)));
+        fixture.disk.flipBit(fixture.listFiles("data-").getFirst(), 10);
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+        fixture.simulation.runUntil(() -> fixture.engine.getDamage() != null);
+        fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.readTimestamps(createKey(1))).containsExactly(5L);
+    }
+
+    @Test
     void reportsOnlyRangesOfCorruptBlockAndIgnoresOutdatedAcknowledgement() {
         var reports = new ArrayList<DamageReport>();
         fixture.engine.setDamageListener(reports::add);

@@ -57,10 +57,21 @@ public final class AdmissionService {
         }
         NodeInfo replaced = metadata.getNodeByAddress(request.replacedAddress());
         if (replaced == null) {
-            return refuse("no member has address=" + request.replacedAddress() + "; start without --replace to join");
+            return refuseUnknownAddress(request.replacedAddress());
         }
         return propose(
                 confirmCandidate(request.candidate()), new RingChange.Replace(replaced.diskId(), request.candidate()));
+    }
+
+    /** This seed's metadata may be stale, so the refusal is final only once an empty change has been decided. */
+    private CompletableFuture<AdmissionResponse> refuseUnknownAddress(String address) {
+        return proposer.propose(new RingChange.RefreshAcceptors()).handle((metadata, failure) -> {
+            boolean isFinal = failure == null && metadata.getNodeByAddress(address) == null;
+            return isFinal
+                    ? AdmissionResponse.of(
+                            Verdict.REFUSED, "no member has address=" + address + "; start without --replace to join")
+                    : AdmissionResponse.of(Verdict.RETRY, "it knows no member with address=" + address + " yet");
+        });
     }
 
     private CompletableFuture<Void> waitForBatch() {

@@ -214,12 +214,15 @@ public final class SimulatedCluster {
         return Optional.empty();
     }
 
-    NodeSettings createSettings(SimulatedNode node, @Nullable String replacedAddress) {
-        // Once the cluster exists, an operator lists current members as seeds.
-        List<String> seeds = listNodes(seed -> latestMetadata == null || seed.findMember() != null).stream()
+    /** Once the cluster exists, an operator lists current members as seeds. */
+    List<SimulatedNode> selectSeeds() {
+        return listNodes(seed -> latestMetadata == null || seed.findMember() != null).stream()
                 .limit(SEED_COUNT)
-                .map(SimulatedNode::getAddress)
                 .toList();
+    }
+
+    NodeSettings createSettings(SimulatedNode node, List<SimulatedNode> seedNodes, @Nullable String replacedAddress) {
+        List<String> seeds = seedNodes.stream().map(SimulatedNode::getAddress).toList();
         NodeSettings settings = layout.settings();
         return new NodeSettings(
                 settings.cluster().withNode(node.getRack(), seeds, replacedAddress),

@@ -31,6 +31,7 @@ public final class SimulatedNode {
     private final String rack;
     private final int shardCount;
     private final List<CompletableFuture<?>> pendingCalls = new ArrayList<>();
+    private List<SimulatedNode> seeds = List.of();
     private @Nullable String replacedAddress;
     private @Nullable SimulatedProcess process;
     private @Nullable DataNode dataNode;
@@ -67,6 +68,12 @@ public final class SimulatedNode {
     /** Returns whether the node has finished starting, and so takes requests, even before it announces that. */
     public boolean isServing() {
         return dataNode != null;
+    }
+
+    /** Returns whether every other node that this start has as a seed has left for good. */
+    public boolean hasLostAllSeeds() {
+        return seeds.stream().anyMatch(SimulatedNode::isRetired)
+                && seeds.stream().allMatch(seed -> seed.isRetired || seed.equals(this));
     }
 
     /** Returns whether the node is out of service for good. */
@@ -120,6 +127,7 @@ public final class SimulatedNode {
         LOGGER.info("starting {}", this);
         SimulatedProcess newProcess = machine.startProcess();
         process = newProcess;
+        seeds = cluster.selectSeeds();
         newProcess.setMaxDiskLatencyNanos(cluster.getLayout().maxDiskLatency().toNanos());
         newProcess.addExitListener(this::handleExit);
         newProcess.setFailureHandler(failure -> cluster.handleNodeFailure(this, failure));
@@ -129,7 +137,7 @@ public final class SimulatedNode {
                 newProcess.getFileSystem(),
                 DATA_DIRECTORY);
         newProcess.runTask(() -> {
-            var _ = DataNode.start(environment, cluster.createSettings(this, replacedAddress))
+            var _ = DataNode.start(environment, cluster.createSettings(this, seeds, replacedAddress))
                     .thenCompose(this::serve)
                     .whenComplete(
                             (_, failure) -> environment.control().eventLoop().execute(() -> exit(failure)));

@@ -52,6 +52,9 @@ final class Supervisor {
     }
 
     private void restartStoppedNodes() {
+        // A node without metadata knows only its seeds, so it needs a restart with new ones.
+        cluster.listNodes(node -> node.isRunning() && !node.isServing() && node.hasLostAllSeeds())
+                .forEach(node -> node.getMachine().killProcess());
         for (SimulatedNode node : cluster.listNodes(candidate -> !candidate.isRunning())) {
             if (restartingNodes.add(node)) {
                 timer.runLater(() -> restart(node));

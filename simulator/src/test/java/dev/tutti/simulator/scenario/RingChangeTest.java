@@ -145,9 +145,31 @@ class RingChangeTest {
         scenario.simulation.runFor(Duration.ofSeconds(30));
         scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
         scenario.converge();
+        requireRefusal(scenario, removed);
+    }
+
+    @Test
+    void refusesRemovedNodeThatKnowsNoRemainingMember() {
+        var scenario = new Scenario(1, 3, 2);
+        List<SimulatedNode> founders = scenario.cluster.getNodes();
+        SimulatedNode removed = founders.getLast();
+        int nodeId = removed.getNodeId();
+        removed.retire();
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+        scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
+        for (SimulatedNode founder : founders.subList(0, 2)) {
+            scenario.converge();
+            join(scenario, founder);
+            scenario.cluster.apply(new RingChange.Decommission(founder.getNodeId()));
+        }
+        scenario.converge();
+        requireRefusal(scenario, removed);
+    }
+
+    private static void requireRefusal(Scenario scenario, SimulatedNode node) {
         var refusal = new CompletableFuture<Throwable>();
         scenario.cluster.setFailureHandler((_, failure) -> refusal.complete(failure));
-        removed.start();
+        node.start();
         assertThat(scenario.simulation.await(refusal)).isInstanceOf(MembershipException.class);
     }
 

@@ -148,7 +148,7 @@ public final class Catalog {
                 .map(entry -> new LiveFile(
                         getUse(entry.id()).file,
                         manifest.listDiscardsAfter(entry.discardSequence()),
-                        entry.damagedOffsets()))
+                        entry.damagedBlocks()))
                 .toList();
         view = new View(oldView.sequence() + 1, List.copyOf(memtables), files, manifest.discardSequence());
         pin();

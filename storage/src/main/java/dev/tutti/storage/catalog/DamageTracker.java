@@ -3,6 +3,7 @@ package dev.tutti.storage.catalog;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageException;
+import dev.tutti.storage.file.DamagedBlock;
 import dev.tutti.storage.file.DamagedBlockException;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -78,8 +79,8 @@ public final class DamageTracker {
     /** Ignores a block that was already reported, or whose file compaction has read intact and replaced. */
     public void reportBlock(DamagedBlockException damage) {
         long fileId = damage.getFileId();
-        long offset = damage.getBlockOffset();
-        if (!catalog.isLive(fileId) || !reportedBlocks.add(new BlockAddress(fileId, offset))) {
+        DamagedBlock block = damage.getBlock();
+        if (!catalog.isLive(fileId) || !reportedBlocks.add(new BlockAddress(fileId, block.offset()))) {
             return;
         }
         DamageReport newReport =
@@ -87,7 +88,7 @@ public final class DamageTracker {
         report = newReport;
         ranges = newReport.getRanges();
         var _ = catalog.edit(
-                List.of(), manifest -> manifest.addDamagedBlock(fileId, offset).withDamage(newReport), () -> {});
+                List.of(), manifest -> manifest.addDamagedBlock(fileId, block).withDamage(newReport), () -> {});
         listener.accept(newReport);
     }
 

@@ -1,6 +1,7 @@
 package dev.tutti.storage.catalog;
 
 import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.file.DamagedBlock;
 import dev.tutti.storage.file.Discard;
 import dev.tutti.storage.file.SortedFile;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ public record Manifest(
     public record Checkpoint(long logPosition, SortedMap<String, byte[]> state) {}
 
     /** @param discardSequence the discards up to this one are already applied or do not concern the file */
-    public record FileEntry(long id, long sizeBytes, long discardSequence, List<Long> damagedOffsets) {}
+    public record FileEntry(long id, long sizeBytes, long discardSequence, List<DamagedBlock> damagedBlocks) {}
 
     public static Manifest createEmpty(Layout layout) {
         return new Manifest(layout, new Checkpoint(0, new TreeMap<>()), List.of(), List.of(), 0, null);
@@ -67,11 +68,10 @@ public record Manifest(
         return new Manifest(layout, checkpoint, files, newDiscards, sequence, damage).withFiles(files);
     }
 
-    public Manifest addDamagedBlock(long fileId, long blockOffset) {
+    public Manifest addDamagedBlock(long fileId, DamagedBlock block) {
         UnaryOperator<FileEntry> mark = file -> file.id() != fileId
                 ? file
-                : new FileEntry(
-                        fileId, file.sizeBytes(), file.discardSequence(), append(file.damagedOffsets(), blockOffset));
+                : new FileEntry(fileId, file.sizeBytes(), file.discardSequence(), append(file.damagedBlocks(), block));
         return withFiles(files.stream().map(mark).toList());
     }
 

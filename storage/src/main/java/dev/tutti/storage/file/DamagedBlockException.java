@@ -7,13 +7,13 @@ public final class DamagedBlockException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final long fileId;
-    private final long blockOffset;
+    private final transient DamagedBlock block;
     private final BitSet ranges;
 
-    DamagedBlockException(String message, long fileId, long blockOffset, BitSet ranges, Exception cause) {
+    DamagedBlockException(String message, long fileId, DamagedBlock block, BitSet ranges, Exception cause) {
         super(message, cause);
         this.fileId = fileId;
-        this.blockOffset = blockOffset;
+        this.block = block;
         this.ranges = ranges;
     }
 
@@ -21,8 +21,8 @@ public final class DamagedBlockException extends RuntimeException {
         return fileId;
     }
 
-    public long getBlockOffset() {
-        return blockOffset;
+    public DamagedBlock getBlock() {
+        return block;
     }
 
     /** Returns the ranges of which the block may have held rows. */

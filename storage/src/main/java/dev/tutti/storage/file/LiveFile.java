@@ -8,13 +8,16 @@ import java.util.List;
  * A sorted file without the parts that the manifest hides. Immutable.
  *
  * @param discards those that apply to this file
- * @param damagedOffsets the blocks that were reported as damaged, which readers treat as empty
+ * @param damagedBlocks those that were reported
  */
-public record LiveFile(SortedFile file, List<Discard> discards, List<Long> damagedOffsets) {
+public record LiveFile(SortedFile file, List<Discard> discards, List<DamagedBlock> damagedBlocks) {
     static final long NOTHING_DISCARDED = Long.MIN_VALUE;
 
     /** Returns the stamp at or below which the partition's atoms are hidden, or {@link #NOTHING_DISCARDED}. */
     long getDiscardedStamp(PartitionKey key) {
+        if (!damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.spans(key))) {
+            return Long.MAX_VALUE;
+        }
         return discards.isEmpty() ? NOTHING_DISCARDED : getDiscardedStamp(key.tableId(), file.getRange(key.token()));
     }
 
@@ -33,7 +36,7 @@ public record LiveFile(SortedFile file, List<Discard> discards, List<Long> damag
     }
 
     boolean isDamaged(long blockOffset) {
-        return !damagedOffsets.isEmpty() && damagedOffsets.contains(blockOffset);
+        return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.offset() == blockOffset);
     }
 
     /** Returns whether the summary admits a selected atom. */

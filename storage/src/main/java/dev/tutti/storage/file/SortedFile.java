@@ -155,6 +155,8 @@ public final class SortedFile {
         }
         long offset = index.getBlockOffset(entry);
         String message = "block at offset " + offset + " of " + store.getPath(id) + " is unreadable: " + cause;
-        return new DamagedBlockException(message, id, offset, affectedRanges, cause);
+        var block = new DamagedBlock(
+                offset, blockStart.tableId(), blockStart.token(), index.getTableId(entry), index.getToken(entry));
+        return new DamagedBlockException(message, id, block, affectedRanges, cause);
     }
 }

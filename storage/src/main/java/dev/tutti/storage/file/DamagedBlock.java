@@ -1,0 +1,17 @@
+package dev.tutti.storage.file;
+
+import dev.tutti.core.data.PartitionKey;
+
+/**
+ * A block that readers treat as empty, and the partitions of which it may have held rows, both ends inclusive. Their
+ * rows in the file's other blocks are hidden too, since those could be part of a write whose rest is lost.
+ */
+public record DamagedBlock(long offset, int firstTableId, long firstToken, int lastTableId, long lastToken) {
+    boolean spans(PartitionKey key) {
+        return compare(key, firstTableId, firstToken) >= 0 && compare(key, lastTableId, lastToken) <= 0;
+    }
+
+    private static int compare(PartitionKey key, int tableId, long token) {
+        return key.tableId() != tableId ? Integer.compare(key.tableId(), tableId) : Long.compare(key.token(), token);
+    }
+}
