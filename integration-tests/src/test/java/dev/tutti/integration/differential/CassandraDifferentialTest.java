@@ -130,7 +130,8 @@ class CassandraDifferentialTest {
     private static boolean isEmptyKeyUnnoticed(GeneratedStatement statement, Outcome expected, Outcome actual) {
         return actual.errorMessage().equals("Key may not be empty")
                 && statement.text().matches("SELECT .*>.*<.*")
-                && expected.lines().getLast().startsWith("columns");
+                && (expected.lines().getLast().startsWith("columns")
+                        || statement.text().contains("count(*)"));
     }
 
     /** Cassandra throws on some invalid statements, and takes an empty value in a multi-column IN for an unset one. */

@@ -208,7 +208,11 @@ final class StatementGenerator {
         for (List<String> operators : List.of(List.of(">", ">=", "="), List.of("<", "<="))) {
             if (isChosen(40)) {
                 String operator = pick(operators);
-                // Cassandra returns the whole table for a token that equals the minimum.
+                // Cassandra returns the whole table for a token that equals the minimum, as that of an empty key does.
+                if (operator.equals("=")
+                        && table.partitionKey().getFirst().type().name().matches("text|blob")) {
+                    continue;
+                }
                 String bound = operator.equals("=") || isChosen(50)
                         ? "token("
                                 + join(table.partitionKey().stream()
@@ -245,8 +249,9 @@ final class StatementGenerator {
         }
         if (isChosen(2)) {
             Column column = pick(table.getAllColumns());
+            String operator = pick(List.of(" = ", " > ", " <= "));
             relations.add(column
-                    + pick(List.of(" = ", " > ", " <= "))
+                    + (column.type().name().startsWith("tuple") ? " = " : operator)
                     + bindKey(column.type().generate(random)));
         }
         return formatWhere(relations);

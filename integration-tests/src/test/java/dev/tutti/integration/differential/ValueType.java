@@ -93,10 +93,14 @@ record ValueType(String name, List<ValueType> parameters, Function<RandomGenerat
     private static ValueType createMap(ValueType key, ValueType value) {
         return new ValueType("map<" + key + ", " + value + ">", List.of(key, value), random -> {
             var entries = new ArrayList<String>();
+            // Different literals of a collection can be equal, and Cassandra keeps an arbitrary value of a repeated
+            // key.
+            String sharedValue = key.name.contains("<") ? value.generate(random) : null;
             IntStream.range(0, random.nextInt(4))
                     .mapToObj(_ -> key.generate(random))
                     .distinct()
-                    .forEach(keyText -> entries.add(keyText + ": " + value.generate(random)));
+                    .forEach(keyText ->
+                            entries.add(keyText + ": " + (sharedValue == null ? value.generate(random) : sharedValue)));
             return "{" + String.join(", ", entries) + "}";
         });
     }
