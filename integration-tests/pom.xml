@@ -37,6 +37,8 @@
           <environmentVariables>
             <!-- Up to twelve short-lived nodes share two cores, so the optimizing compiler costs more than it gains. -->
             <TUTTI_JAVA_OPTIONS>-XX:TieredStopAtLevel=1 -Xmx768m</TUTTI_JAVA_OPTIONS>
+            <!-- The same holds for the JVM of the tests and their load generator. -->
+            <JDK_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</JDK_JAVA_OPTIONS>
           </environmentVariables>
         </configuration>
         <executions>

@@ -13,6 +13,18 @@ NEW_NODE event caused warnings about duplicate tokens for the same reason.
 Topology events now wait until no range moves. If tokens changed, a control connection is closed and gets no event.
 Connections that carry data, which cannot be closed, still get the events.
 
+## Closing the control connection wedged the Java driver
+
+A `CREATE TABLE` timed out after 2 s. The wrong guess was a slow machine, and the test got a longer timeout; it then
+timed out after a minute. The keyspace before it had a new replication factor, which changed the tokens, so the server
+closed the control connection. The driver's schema refresh, a second after the event, found no connection, and the
+session never refreshed again: every later schema statement hung.
+
+The server now closes the connection only if a node joined or left, and at least 5 s after its last schema event. Two
+gaps remain. A schema statement in the second during which the driver reconnects can still wedge it, as after any loss
+of a control connection. And a session that is open when a new replication factor first appears keeps its old tokens
+until the next join or departure, which costs a hop.
+
 ## Joining nodes caused client errors
 
 Six nodes joined at once and were given ranges in the epoch that admitted them, seconds before their shards listened.

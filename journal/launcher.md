@@ -35,3 +35,12 @@ records the archive under a private name and renames it.
 
 `cluster stop` must never signal a process that reused a pid. The command line is no proof of identity: it is empty
 during `exec` and while a process exits but still holds its ports. The boot id and the start time in `/proc` are.
+
+## More nodes than processors
+
+Growing 6 nodes to 12 under load on two processors made requests time out. Profiles of two nodes were flat: thirteen cold
+JVMs simply need more CPU than there is. Unpinned nodes that outnumber the processors now use the serial collector with
+a small young generation, and waiting commands poll less often. With the test's own JVM also kept from optimizing, one run
+each gave 1,419 failed requests before and 241 after, and took 165 s and 126 s. The three changes were not measured apart.
+The remaining failures all came in the 12 s after two nodes were killed in mid-move. On 14 shared processors there were
+none.

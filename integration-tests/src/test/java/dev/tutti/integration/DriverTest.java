@@ -57,11 +57,7 @@ class DriverTest {
         PrintStream originalError = System.err;
         var log = new ByteArrayOutputStream();
         System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
-        try (CqlSession session = cluster.connectWithDefaults()) {
-            changeSchema(
-                    session,
-                    "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
-            changeSchema(session, "CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+        try (CqlSession session = createRoutingTableAndReconnect()) {
             DriverPlacement.assertMatchesPlacement(cluster, session, "routing");
             PreparedStatement select = session.prepare("SELECT value FROM routing.pairs WHERE key = ?");
             for (int index = 0; index < ROW_COUNT; index++) {
@@ -146,6 +142,20 @@ class DriverTest {
                     .contains("Naima", "Footprints")
                     .hasSize(4);
         }
+    }
+
+    /** A new replication factor changes the tokens, which only a new session reads. */
+    private static CqlSession createRoutingTableAndReconnect() {
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            changeSchema(
+                    session, "CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            changeSchema(
+                    session,
+                    "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
+            changeSchema(session, "CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+        }
+        cluster.waitUntilHealthy(3);
+        return cluster.connectWithDefaults();
     }
 
     /** The driver spends one second of its default timeout of two on delaying its own schema refresh. */

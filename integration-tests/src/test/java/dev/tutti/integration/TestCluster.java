@@ -12,7 +12,10 @@ import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.config.AdminSettings;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.awaitility.core.ConditionFactory;
 
@@ -62,9 +66,22 @@ final class TestCluster implements AutoCloseable {
         }
     }
 
-    /** A random subnet lets several test runs share a machine. */
+    /** A random unused subnet lets several test runs share a machine. */
     static String chooseSubnet() {
-        return "127.18." + ThreadLocalRandom.current().nextInt(256);
+        while (true) {
+            String subnet = "127.18." + ThreadLocalRandom.current().nextInt(256);
+            if (IntStream.rangeClosed(1, 3).allMatch(number -> isAdminPortFree(subnet + "." + number))) {
+                return subnet;
+            }
+        }
+    }
+
+    private static boolean isAdminPortFree(String address) {
+        try (var _ = new ServerSocket(AdminSettings.DEFAULTS.port(), 1, InetAddress.ofLiteral(address))) {
+            return true;
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     static ConditionFactory awaitCondition(String description) {

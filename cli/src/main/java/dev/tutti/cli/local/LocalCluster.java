@@ -27,7 +27,8 @@ public final class LocalCluster {
     private static final String LAYOUT_FILE = "cluster.json";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final ClusterLayout layout;
     private final ClusterCredentials credentials;
@@ -199,7 +200,9 @@ public final class LocalCluster {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 return false;
             }
-            Thread.sleep(POLL_INTERVAL);
+            // A status request makes every node work, so a long wait polls less often.
+            Thread.sleep(Duration.ofNanos(Math.clamp(
+                    (System.nanoTime() - startNanos) / 10, MIN_POLL_INTERVAL.toNanos(), MAX_POLL_INTERVAL.toNanos())));
         }
         return true;
     }

@@ -18,6 +18,12 @@ import java.util.Map;
 record NodeLauncher(ClusterLayout layout, boolean isDetached) {
     private static final String LAUNCHER_PROPERTY = "tutti.launcher";
     private static final String JAVA_OPTIONS_VARIABLE = "TUTTI_JAVA_OPTIONS";
+    /**
+     * With less than a processor per node, the optimizing compiler, ZGC's threads and its page faults on a growing heap
+     * would compete with requests. See journal/launcher.md.
+     */
+    private static final String OVERSUBSCRIBED_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -Xmn32m";
+
     private static final long MIN_HEAP_MIB = 384;
     private static final long MAX_HEAP_MIB = 2048;
 
@@ -59,8 +65,7 @@ record NodeLauncher(ClusterLayout layout, boolean isDetached) {
             int processorCount = Runtime.getRuntime().availableProcessors();
             options.add("-XX:ActiveProcessorCount=" + Math.max(2, processorCount / layout.nodeCount()));
             if (processorCount < layout.nodeCount()) {
-                // With less than a processor each, the optimizing compiler would compete with requests for minutes.
-                options.add("-XX:TieredStopAtLevel=1");
+                options.add(OVERSUBSCRIBED_OPTIONS);
             }
         }
         options.add(environment.getOrDefault(JAVA_OPTIONS_VARIABLE, ""));

@@ -41,6 +41,10 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
     private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** The Java driver never refreshes its schema again if a refresh, a second after an event, finds no connection. */
+    private static final long SCHEMA_REFRESH_NANOS = 5_000_000_000L;
+
     private static final String COMPRESSION_OPTION = "COMPRESSION";
     private static final String CQL_VERSION_OPTION = "CQL_VERSION";
     private static final String LZ4 = "lz4";
@@ -52,6 +56,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private final FrameDecoder decoder;
     private final Session session;
     private final EventBroadcaster.Subscriber subscriber;
+    private long earliestCloseNanos;
     private State state = State.STARTUP;
     private @Nullable StatementHandler statements;
     private long unauthenticatedByteCount;
@@ -65,7 +70,12 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
         session = new Session(shard, responses);
         subscriber = new EventBroadcaster.Subscriber(
-                shard.getLoop(), responses, () -> !session.hasAccessedData(), this::closeIfIdle);
+                shard.getLoop(),
+                responses,
+                () -> !session.hasAccessedData(),
+                this::recordSchemaEvent,
+                this::closeIfIdle);
+        earliestCloseNanos = getMonotonicNanos();
     }
 
     @Override
@@ -105,12 +115,20 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         }
     }
 
-    /** Closes the connection as soon as it has no request in flight, unless it has ever carried reads or writes. */
+    private void recordSchemaEvent() {
+        earliestCloseNanos = getMonotonicNanos() + SCHEMA_REFRESH_NANOS;
+    }
+
+    private long getMonotonicNanos() {
+        return shard.getLoop().getClock().getMonotonicNanos();
+    }
+
+    /** Closes the connection as soon as it has no request in flight and no schema refresh is due, unless it has ever carried reads or writes. */
     private void closeIfIdle() {
         if (responses.isClosed() || session.hasAccessedData()) {
             return;
         }
-        if (getInFlightCount() == 0) {
+        if (getInFlightCount() == 0 && getMonotonicNanos() - earliestCloseNanos >= 0) {
             closeChannel();
         } else {
             shard.getLoop().schedule(IDLE_POLL_NANOS, this::closeIfIdle);

@@ -32,7 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventBroadcaster {
     /** A connection, to be used only on loop. It is control-only until it carries a read or write. */
-    record Subscriber(EventLoop loop, ResponseWriter responses, BooleanSupplier isControlOnly, Runnable closeIfIdle) {}
+    record Subscriber(
+            EventLoop loop,
+            ResponseWriter responses,
+            BooleanSupplier isControlOnly,
+            Runnable recordSchemaEvent,
+            Runnable closeIfIdle) {}
 
     private enum EventType {
         TOPOLOGY_CHANGE,
@@ -99,16 +104,18 @@ final class EventBroadcaster {
      * A join or departure changes the tokens of other nodes too, and no event makes all drivers read those again. They
      * do so after reconnecting their control connection, which is the one that has registered. The Java driver then
      * rebuilds its ring only if it also finds a node added or removed, so no event may tell it of that node first.
+     * Tokens that change with a replication factor alone cause no reconnection, since that driver would ignore them.
      */
     private void handleSettledRing(ClusterMetadata next) {
         List<Consumer<ByteWriter>> events = Stream.concat(
                         listAddedNodes(next, settledMetadata).map(node -> describeNodeEvent("REMOVED_NODE", node)),
                         listAddedNodes(settledMetadata, next).map(node -> describeNodeEvent("NEW_NODE", node)))
                 .toList();
-        boolean tokensChanged = !next.computeAdvertisedTokens().equals(settledMetadata.computeAdvertisedTokens());
+        boolean needsReconnection =
+                !events.isEmpty() && !next.computeAdvertisedTokens().equals(settledMetadata.computeAdvertisedTokens());
         settledMetadata = next;
         forEachSubscriber(EventType.TOPOLOGY_CHANGE, subscriber -> {
-            if (tokensChanged && subscriber.isControlOnly().getAsBoolean()) {
+            if (needsReconnection && subscriber.isControlOnly().getAsBoolean()) {
                 subscriber.closeIfIdle().run();
             } else {
                 events.forEach(event -> sendEvent(subscriber, EventType.TOPOLOGY_CHANGE, event));
@@ -185,6 +192,9 @@ final class EventBroadcaster {
     }
 
     private static void sendEvent(Subscriber subscriber, EventType type, Consumer<ByteWriter> detailsWriter) {
+        if (type == EventType.SCHEMA_CHANGE) {
+            subscriber.recordSchemaEvent().run();
+        }
         subscriber.responses().writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
             Wire.writeString(output, type.name());
             detailsWriter.accept(output);
