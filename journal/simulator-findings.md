@@ -58,7 +58,7 @@ and later writes to busy keys cover what went wrong. These additions followed:
 | Addition | Effect |
 |---|---|
 | Loss and delay of one kind of traffic; scans of the replicas against their watermarks during the faults; more keys and fewer reads in some runs | Removing the seal went from uncaught in 200 seeds to 132, and removing the wait after a restart to 5. The next sweep found the read repair bug |
-| Withholding metadata from one live node during a ring change | Aimed at epoch fencing |
-| Restoring a disk copied during the faults after the purge; one run in ten up to 40 s long | Aimed at rollback fencing and at the discard before a rebuild |
+| Withholding metadata from one live node during a ring change | Removing epoch fencing went from uncaught in 300 seeds to 163 |
+| Restoring a disk copied during the faults after the purge; one run in ten up to 40 s long | Removing rollback fencing, or the discard before a rebuild, went from uncaught in 300 seeds to 26 |
 
 [Testing](../docs/testing.md) has the current figures.
