@@ -24,6 +24,12 @@ public final class Cbor {
 
     private Cbor() {}
 
+    /** Builds the type's serializer and deserializer now, which would otherwise delay its first message by milliseconds. */
+    public static void prepare(Class<?> type) {
+        var _ = MAPPER.writerFor(type);
+        var _ = MAPPER.readerFor(type);
+    }
+
     public static byte[] encode(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);

@@ -68,6 +68,8 @@ public final class Rpc {
     }
 
     public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+        Cbor.prepare(method.requestType());
+        Cbor.prepare(method.responseType());
         registrations.put(method.name(), new Registration<>(method, handler));
     }
 
