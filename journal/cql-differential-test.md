@@ -40,3 +40,6 @@ Of these twelve, seven were an equality with the token of an empty key, for whic
 was a misread bound on a tuple column; one an empty key that Cassandra overlooks beside contradictory bounds. Three were
 values in a map with collections as keys: in the one replayed, two differently written keys of a literal were equal, and
 Cassandra keeps either value from run to run. The generator and the comparison now exclude all four kinds.
+
+Afterwards, 60 seeds on three nodes (29,958 statements) with the fixed script, and 70 on the in-memory store (35,067),
+showed no difference.
