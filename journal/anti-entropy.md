@@ -78,3 +78,10 @@ visits each range once, and one pass finds the ranges with work. These were meas
 
 A returning replica waits at most 3 s for its peers to pull first. In these runs they took 5 to 10 s, because the
 returning JVM was cold, so the first 16 to 350 ranges of the backlog were scanned by a second pair.
+
+With the new scheduler and still at its floor, 20 million rows arrived at 160,000 rows/s, so 140 million would take 15
+minutes, not 5. An unloaded fill ran at 735,000 rows/s. A higher floor while a backlog exists is the untried next step;
+it needs a quiet machine, since its price is paid in p99.
+
+The same run made `tutti status` warn of a damaged disk: the audit counted every row that it received, writes in flight
+included. It now counts only partitions that have no atom above the watermark on either side.

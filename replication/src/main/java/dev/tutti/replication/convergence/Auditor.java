@@ -30,7 +30,7 @@ final class Auditor {
     private long lastStepNanos;
     private boolean isStepRunning;
     private long auditedRangeCount;
-    private long receivedRowCount;
+    private long lostRowCount;
 
     Auditor(ConvergenceContext context, ReplicaTable table) {
         this.context = context;
@@ -44,8 +44,8 @@ final class Auditor {
         return auditedRangeCount;
     }
 
-    long getReceivedRowCount() {
-        return receivedRowCount;
+    long getLostRowCount() {
+        return lostRowCount;
     }
 
     /** Audits the next range if its share of the period has passed. A peer that fails is skipped until next time. */
@@ -109,13 +109,12 @@ final class Auditor {
         }
         long[] watermarks =
                 links.stream().mapToLong(link -> link.replica.durableWatermark).toArray();
-        long horizon = definition
-                .gracePolicy()
-                .getPurgeHorizonMicros(Arrays.stream(watermarks).min().orElseThrow());
-        var garbage = new TransferScope.Garbage(horizon, definition.droppedColumnIds());
+        long minWatermark = Arrays.stream(watermarks).min().orElseThrow();
+        long horizon = definition.gracePolicy().getPurgeHorizonMicros(minWatermark);
+        var garbage = new TransferScope.Garbage(minWatermark, horizon, definition.droppedColumnIds());
         Pull pull = Pull.ofAudit(context, links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
-                .whenComplete((_, _) -> receivedRowCount += pull.getReceivedRowCount());
+                .whenComplete((_, _) -> lostRowCount += pull.getLostRowCount());
     }
 
     /** The audit takes atoms below the watermark, so its source must have every tombstone that was purged here. */

@@ -206,7 +206,7 @@ public final class ConvergenceService implements Convergence {
                 partitionRepairer.getRepairCount(),
                 readiness.getRebuiltRangeCount(),
                 auditor.getAuditedRangeCount(),
-                auditor.getReceivedRowCount());
+                auditor.getLostRowCount());
         return new StatusReporter(context, table, sealer, fillProgress).createStatus(isCaughtUp, counters);
     }
 

@@ -37,8 +37,8 @@ public record ConvergenceStatus(
      * @param scannedBytes row bytes read from storage for comparisons and transfers, the audit excluded
      * @param sentRowBytes compressed rows sent
      * @param sentDigestBytes hashes sent to find the rows that differ
-     * @param auditRepairedRowCount rows that the audit found different and pulled. Without concurrent writes, a value
-     *     above zero indicates a damaged disk or a bug.
+     * @param auditRepairedRowCount rows below the watermark that the audit found missing, in partitions without
+     *     recent writes; above zero, it indicates a damaged disk or a bug
      */
     public record Counters(
             long roundCount,

@@ -94,6 +94,10 @@ final class Pull {
         return receiver == null ? 0 : receiver.getReceivedRowCount();
     }
 
+    long getLostRowCount() {
+        return receiver == null ? 0 : receiver.getLostRowCount();
+    }
+
     long getReceivedBytes() {
         return receiver == null ? 0 : receiver.getReceivedBytes();
     }

@@ -5,6 +5,7 @@ import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a source's pages with the receiver's own rows. The comparison only saves traffic: a row that it overlooks
@@ -18,13 +19,15 @@ final class PageComparator {
     private static final int FREE_LOCAL_ROW_COUNT = 1024;
 
     private final ScopedScanner scanner;
+    private final @Nullable LostRowCounter lostRows;
     private final LongArrayList rowHashes = new LongArrayList();
     private long rowAllowance = FREE_LOCAL_ROW_COUNT;
     private boolean isStarted;
     private boolean hasRow;
     private long scannedBytes;
 
-    PageComparator(ScopedScanner scanner) {
+    PageComparator(ScopedScanner scanner, @Nullable LostRowCounter lostRows) {
+        this.lostRows = lostRows;
         this.scanner = scanner;
     }
 
@@ -49,6 +52,9 @@ final class PageComparator {
                 return true;
             }
             rowHashes.addLong(scanner.computeRowHash());
+            if (lostRows != null) {
+                lostRows.visitRow(scanner.getPartitionKey(), scanner.getRow());
+            }
             scannedBytes += scanner.getRow().rowLength();
             rowAllowance--;
         }

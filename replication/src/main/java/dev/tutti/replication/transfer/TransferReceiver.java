@@ -8,6 +8,7 @@ import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pulls one opened session: compares each page with the local rows, fetches the rows that differ, and applies them
@@ -21,6 +22,7 @@ public final class TransferReceiver {
     private final ScopedScanner scanner;
     private final PageComparator comparator;
     private final RowImporter importer;
+    private final @Nullable LostRowCounter lostRows;
 
     private PageSummary summary;
     private int pageIndex;
@@ -38,7 +40,9 @@ public final class TransferReceiver {
         sessionId = session.sessionId();
         summary = session.firstPage();
         scanner = new ScopedScanner(context, scope);
-        comparator = new PageComparator(scanner);
+        TransferScope.Garbage garbage = scope.garbage();
+        lostRows = garbage == null ? null : new LostRowCounter(garbage.watermark());
+        comparator = new PageComparator(scanner, lostRows);
         importer = new RowImporter(context, scope, guard);
     }
 
@@ -80,6 +84,11 @@ public final class TransferReceiver {
         return receivedRowCount;
     }
 
+    /** Returns how many received rows of an audit no write in flight explains. */
+    public long getLostRowCount() {
+        return lostRows == null ? 0 : lostRows.getLostRowCount();
+    }
+
     /** Returns the uncompressed size of the rows received so far. */
     public long getReceivedBytes() {
         return receivedBytes;
@@ -118,6 +127,9 @@ public final class TransferReceiver {
     private boolean startImport(PageSummary page, PageResponse response) {
         receivedRowCount += response.rows().rowCount();
         receivedBytes += response.rows().sizeBytes();
+        if (lostRows != null) {
+            lostRows.countReceivedRows(response.rows(), page);
+        }
         runningImport = importer.apply(response.rows(), page.endsInsidePartition());
         if (response.next() == null) {
             return false;

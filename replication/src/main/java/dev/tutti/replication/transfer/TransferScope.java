@@ -22,8 +22,12 @@ public record TransferScope(
         long[] minStamps,
         @Nullable PartitionKey partition,
         @Nullable Garbage garbage) {
-    /** The dead atoms whose stamp, timestamp and expiry are at or below horizonMicros, and dropped columns. */
-    public record Garbage(long horizonMicros, List<Integer> droppedColumnIds) {}
+    /**
+     * The dead atoms whose stamp, timestamp and expiry are at or below horizonMicros, and dropped columns.
+     *
+     * @param watermark the lowest watermark of the ranges, from which horizonMicros follows
+     */
+    public record Garbage(long watermark, long horizonMicros, List<Integer> droppedColumnIds) {}
 
     public TransferScope withMinStamps(long[] newMinStamps) {
         return new TransferScope(purpose, tableIds, ranges, newMinStamps, partition, garbage);

@@ -126,6 +126,21 @@ class ReadinessTest {
         assertThat(scenario.getCopy(third, key)).isEmpty();
         scenario.simulation.await(third.call(node -> node.repair(true)));
         scenario.requireAllCopies(key, 1);
+        assertThat(getConvergence(third).getStatus().counters().auditRepairedRowCount())
+                .isOne();
+    }
+
+    @Test
+    void auditDoesNotReportConcurrentWritesAsLostRows() {
+        CompletableFuture<?> repair = third.call(node -> node.repair(true));
+        for (int value = 1; !repair.isDone(); value++) {
+            scenario.writeOnlyTo(
+                    List.of(first, second), scenario.createKey(value % 16), scenario.createValue(0, value));
+        }
+
+        assertThat(repair).isCompleted();
+        assertThat(getConvergence(third).getStatus().counters().auditRepairedRowCount())
+                .isZero();
     }
 
     private ReadReadiness getReadiness(SimulatedNode node) {
