@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /**
  * Hinted handoff for short outages. Hints never count toward a quorum and are never needed for correctness: whatever
@@ -153,9 +152,8 @@ public final class HintService {
             storedBytes += queue.getSizeBytes() - previousBytes;
             return shard.rpc()
                     .call(target, DELIVER, new HintBatch(hints), DELIVERY_TIMEOUT_NANOS)
-                    .handle((receipt, failure) ->
-                            failure == null ? handleReceipt(hints, receipt) : handleUndelivered(hints))
-                    .thenCompose(Function.identity());
+                    .exceptionally(_ -> null)
+                    .thenCompose(receipt -> receipt == null ? handleUndelivered(hints) : handleReceipt(hints, receipt));
         }
 
         /** A refusal is final. */
