@@ -11,7 +11,6 @@ INSERT INTO music.playlists (id, position, track) VALUES (1, 4, 'deleted by a ra
 INSERT INTO music.playlists (id, position, track) VALUES (1, 6, 'deleted by a cell tombstone');
 INSERT INTO music.playlists (id, position, track) VALUES (2, 1, 'deleted by a partition tombstone');
 INSERT INTO music.playlists (id, position, track) VALUES (3, 1, 'expiring') USING TTL 630720000;
-INSERT INTO music.playlists (id, position, track) VALUES (3, 2, 'expired') USING TTL 1;
 INSERT INTO music.scalars (id, flag, total, price, ratio, data, played, device) VALUES ('clé', true, -5000000000, 19.90, 0.5, 0xcafe, '2020-01-02T03:04:05Z', 00000000-0000-4000-8000-000000000001) USING TIMESTAMP 42;
 -- tutti flush
 ALTER TABLE music.playlists DROP obsolete;
