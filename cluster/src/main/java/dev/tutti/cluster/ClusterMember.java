@@ -136,7 +136,12 @@ public final class ClusterMember implements ClusterService {
             maintenance.scheduleCheck();
         } else if (metadata.isNodeRemoved(localNode.id()) && hasLeftVoluntarily()) {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
-            context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
+            // If only this node knows the epoch, restarted acceptors would wait for its vote forever.
+            context.loop()
+                    .requireSuccess(context.loop()
+                            .delay(context.toNanos(DEPARTURE_DELAY_INTERVALS))
+                            .thenCompose(_ -> broadcaster.waitUntilAnyMemberAdopts(metadata.getEpoch()))
+                            .thenRun(() -> termination.complete(null)));
         } else {
             termination.completeExceptionally(Bootstrap.createExclusion(metadata));
         }

@@ -42,8 +42,14 @@ public interface Convergence {
     void recordLostWrite(int keyspaceId, int range, long stamp);
 
     /**
-     * Returns whether this replica's acknowledgement may count toward a quorum. A replica should admit writes to the
-     * ranges that it owns even while this is false.
+     * Returns false until a new or rebuilding copy has discarded its old atoms. One of those could supersede a part of
+     * a write admitted meanwhile, and the discard would then leave only the rest of that write.
+     */
+    boolean canAdmitWrites(int keyspaceId, int range);
+
+    /**
+     * Returns whether this replica's acknowledgement may count toward a quorum. A replica should admit writes even
+     * while this is false.
      */
     boolean canAcknowledgeWrites(int keyspaceId, int range);
 
@@ -51,7 +57,7 @@ public interface Convergence {
 
     /**
      * Completes at once unless the range is new in a move and has yet to hear from a current replica, which usually takes
-     * one round trip and is awaited for a few ticks at most. A read that was not ready is worth checking again then.
+     * one round trip and is awaited for a few ticks at most. A request that was not ready is worth checking again then.
      */
     CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range);
 

@@ -135,9 +135,6 @@ public final class ConvergenceService implements Convergence {
         }
         keyspace.sums.add(keyspace.getSlot(range), stamp, hash);
         lastAdmittedStamp = stamp;
-        if (replica.step == Step.DISCARD) {
-            replica.minStoredStamp = Math.min(replica.minStoredStamp, stamp);
-        }
     }
 
     @Override
@@ -146,6 +143,12 @@ public final class ConvergenceService implements Convergence {
         if (replica != null) {
             replica.invalidatePeerProgress(context.getRandom());
         }
+    }
+
+    @Override
+    public boolean canAdmitWrites(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && replica.step != Step.DISCARD;
     }
 
     @Override

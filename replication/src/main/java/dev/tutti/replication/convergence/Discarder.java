@@ -61,7 +61,7 @@ final class Discarder {
                     .filter(replica -> replica.keyspace.equals(keyspace) && canDiscard(replica))
                     .toList();
             for (RangeReplica replica : waiting) {
-                if (replica.minStoredStamp > replica.discardBound) {
+                if (!replica.mayHoldAtoms) {
                     finishDiscard(replica);
                 }
             }

@@ -49,8 +49,8 @@ final class RangeReplica {
     boolean isNewMember;
 
     long discardBound = NO_DISCARD_BOUND;
-    /** In {@link Step#DISCARD}: the lowest stamp that storage may hold for the range. */
-    long minStoredStamp = Long.MAX_VALUE;
+    /** In {@link Step#DISCARD}: whether storage may hold anything for the range. */
+    boolean mayHoldAtoms;
 
     /** This copy has every atom that any replica admitted at or below this stamp, or one that supersedes it. */
     long completeStamp = NO_WATERMARK;
@@ -133,7 +133,7 @@ final class RangeReplica {
         rebuildCause = cause;
         rebuildCount++;
         discardBound = NO_DISCARD_BOUND;
-        minStoredStamp = Long.MIN_VALUE;
+        mayHoldAtoms = true;
         completeStamp = NO_WATERMARK;
         durableCompleteStamp = NO_WATERMARK;
         confirmation = ReadReadiness.NOT_READY;
@@ -235,7 +235,7 @@ final class RangeReplica {
 
     /** A read must not see such atoms: its read repair could find them gone, and report success without them. */
     private boolean mayDiscardStoredAtoms() {
-        return step == Step.DISCARD && minStoredStamp != Long.MAX_VALUE;
+        return step == Step.DISCARD && mayHoldAtoms;
     }
 
     private boolean isCheckedByAllWitnesses() {

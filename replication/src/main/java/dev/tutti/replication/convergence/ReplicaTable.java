@@ -214,7 +214,7 @@ final class ReplicaTable {
         replica.rebuildCause = "the disk has no data for the range";
         if (replica.keyspace.obsoleteRanges.get(replica.range)) {
             replica.keyspace.obsoleteRanges.clear(replica.range);
-            replica.minStoredStamp = Long.MIN_VALUE;
+            replica.mayHoldAtoms = true;
         }
     }
 

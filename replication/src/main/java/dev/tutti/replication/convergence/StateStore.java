@@ -115,7 +115,7 @@ final class StateStore {
             if (replica == null) {
                 keyspace.obsoleteRanges.set(range);
             } else {
-                replica.minStoredStamp = Long.MIN_VALUE;
+                replica.mayHoldAtoms = true;
             }
         });
     }
@@ -192,7 +192,7 @@ final class StateStore {
         replica.watermark = Column.WATERMARK.get(columns, row);
         replica.durableCompleteStamp = replica.completeStamp;
         replica.durableWatermark = replica.watermark;
-        replica.minStoredStamp = Long.MIN_VALUE;
+        replica.mayHoldAtoms = true;
         replica.confirmation = ReadReadiness.NOT_READY;
         replica.rebuildCause = "a rebuild was interrupted by a restart";
     }

@@ -33,6 +33,11 @@ public final class Replica {
 
     /** Applies a live write or a hint. OK means that it is durable and that the acknowledgement may count. */
     public void write(Fence fence, Mutation mutation, Mutation.Times times, ReplicaResponder responder) {
+        write(fence, mutation, times, responder, true);
+    }
+
+    private void write(
+            Fence fence, Mutation mutation, Mutation.Times times, ReplicaResponder responder, boolean mayWait) {
         int range = getRange(mutation.key());
         TableMetadata table = checkFence(fence, mutation.key(), range, responder);
         if (table == null) {
@@ -45,8 +50,15 @@ public final class Replica {
         } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxStamp())
                 || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
-        } else {
+        } else if (convergence.canAdmitWrites(table.keyspaceId(), range)) {
             admit(new AdmittedWrite(table.keyspaceId(), range, times, shard.getMonotonicNanos(), responder), mutation);
+        } else if (mayWait) {
+            shard.loop()
+                    .requireSuccess(convergence
+                            .waitUntilFillStarts(table.keyspaceId(), range)
+                            .thenRun(() -> write(fence, mutation, times, responder, false)));
+        } else {
+            responder.respond(ReplicaStatus.NOT_READY, 0);
         }
     }
 

@@ -137,6 +137,19 @@ class RingChangeTest {
     }
 
     @Test
+    void admitsNoWriteAtJoinerBeforeItsDiscard() {
+        var scenario = new Scenario(1, 3, 3);
+        scenario.pauseRepair();
+        SimulatedNode joiner = join(scenario, scenario.getNode(2));
+        List<PartitionKey> keys = createKeys(scenario);
+        keys.forEach(
+                key -> scenario.write(scenario.getNode(0), ConsistencyLevel.QUORUM, key, scenario.createValue(0, 1)));
+        assertThat(keys).allMatch(key -> scenario.getCopy(joiner, key).isEmpty());
+        scenario.converge();
+        keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
+    }
+
+    @Test
     void refusesRemovedNodeThatReturnsWithItsDisk() {
         var scenario = new Scenario(1, 4, 3);
         SimulatedNode removed = scenario.getNode(3);
