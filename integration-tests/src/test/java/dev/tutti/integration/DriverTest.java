@@ -9,7 +9,6 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
 import dev.tutti.examples.ListenerDevices;
@@ -18,7 +17,6 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -81,10 +79,8 @@ class DriverTest {
             assertThat(session.getMetadata().getNodes().values())
                     .extracting(Node::getRack)
                     .containsExactlyInAnyOrder("rack1", "rack2", "rack3");
-            changeSchema(
-                    session, "CREATE KEYSPACE java WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
-            changeSchema(
-                    session,
+            session.execute("CREATE KEYSPACE java WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            session.execute(
                     "CREATE TABLE java.likes (user_id int, track_id int, title text, PRIMARY KEY (user_id, track_id))");
             PreparedStatement insert =
                     session.prepare("INSERT INTO java.likes (user_id, track_id, title) VALUES (1, ?, ?)");
@@ -101,7 +97,7 @@ class DriverTest {
             cluster.killNodes(1);
             TestCluster.awaitCondition("the driver sees the node down")
                     .until(() -> contactPoint.getState() == NodeState.DOWN);
-            ResultSet alteration = changeSchema(session, "ALTER TABLE java.likes ADD album text");
+            ResultSet alteration = session.execute("ALTER TABLE java.likes ADD album text");
             assertThat(alteration.getExecutionInfo().isSchemaInAgreement()).isTrue();
 
             cluster.startNodes(1);
@@ -147,20 +143,14 @@ class DriverTest {
     /** A new replication factor changes the tokens, which only a new session reads. */
     private static CqlSession createRoutingTableAndReconnect() {
         try (CqlSession session = cluster.connectWithDefaults()) {
-            changeSchema(
-                    session, "CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
-            changeSchema(
-                    session,
+            session.execute("CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            session.execute(
                     "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
-            changeSchema(session, "CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+            session.execute("CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+            DriverPlacement.assertMatchesPlacement(cluster, session, "other");
         }
         cluster.waitUntilHealthy(3);
         return cluster.connectWithDefaults();
-    }
-
-    /** The driver spends one second of its default timeout of two on delaying its own schema refresh. */
-    private static ResultSet changeSchema(CqlSession session, String statement) {
-        return session.execute(SimpleStatement.newInstance(statement).setTimeout(Duration.ofMinutes(1)));
     }
 
     private static void assertPagedTitles(ResultSet rows) {

@@ -64,6 +64,9 @@ class RingChangeTest {
         SimulatedNode joiner = join(scenario, displaced);
         scenario.cluster.apply(new RingChange.Decommission(displaced.getNodeId()));
         scenario.resumeRepair();
+        scenario.simulation.runUntil(() -> displaced.findMember() == null);
+        // No round may add to the fill while the readers learn of the cutover.
+        scenario.pauseRepair();
         scenario.simulation.runUntil(() -> Stream.of(stale, joiner)
                 .allMatch(node -> node.getMetadata().getNodeByAddress(displaced.getAddress()) == null));
         scenario.getNode(0).getMachine().losePower();

@@ -1,0 +1,49 @@
+# Independent review
+
+A reviewer who wrote none of the code followed one write and one read from the socket to the disk, read the readiness
+and purge rules, and judged every change to a test that was made after that test had failed.
+
+## Reading the request path
+
+The reading looked for an acknowledgement, vote or watermark ahead of its sync; an error that says "nothing was sent"
+after a send; unbounded queues; exceptions that a client can raise on an event loop; and mismatches with protocol v4,
+the drivers' retry rules and the semantics of `rename` and `fsync`. It found no false acknowledgement or wrong read. Not
+read: compaction, sorted files, transfers, the Paxos proposer and TLS.
+
+| Finding | Found by | Outcome |
+|---|---|---|
+| A node killed between renaming its `metadata` or `vote` file and syncing the directory restarted and acted on that file, which a later power loss could undo. Storage had the guard; the cluster module did not | Comparing the two recoveries. The simulator kills a process only between blocking tasks, so no seed can reach this | `Bootstrap` syncs the directory first. `makesEpochDurableBeforePublishingItWhenProcessWasKilledAfterRename` failed before and passes now |
+| A hint older than the seal margin (2 s) is always refused. The request timeout is 2 s too, and a restart takes longer, so hints repair only refusals and short disconnections. Refused hints were counted as delivered, and the docs promised 10 s | The first test of hints with anti-entropy off | The counters and docs are corrected. The mechanism stays, since rounds deliver the same writes |
+| With anti-entropy off, `tutti repair` at one node never returned | The same test class | Its peers now pull too |
+| The manifest and the cluster's files implemented one format twice | Reading; a duplicate detector missed it | `MirroredFormat` |
+| Write errors said "the outcome is unknown" twice | Reading | Fixed |
+
+Left open:
+
+- Peers are trusted. A message that cannot be parsed is dropped, but one that parses and breaks an invariant, such as
+  unsorted rows or a missing CBOR component, is applied or stops the node. Checksums and mutual TLS are the only guard.
+- One row, or one partition's range tombstones, can grow past the 64 MiB limit of a message. Remote replicas then cannot
+  return it, and the read times out instead of naming the cause.
+- `requests.timeout` applies per attempt, so a read that repairs or retries can take a small multiple of it.
+
+## Changed tests
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 46af743 | `ConvergenceTest` pauses a node where it killed it | Stricter. The old expectation of a difference after a restart was wrong, because a restart repairs. The kill is kept as a second phase |
+| 39df7d1 | `DriverTest` raised the timeout of schema statements from 2 s to a minute | **Weaker; restored.** The timeout had a real cause ([integration-tests.md](integration-tests.md)). With stock settings these statements take 1.1 to 1.4 s on a busy machine, of which 1 s is the driver's own delay |
+| 777410e | `DriverTest` checks routing for a new replication factor in a new session | **Weaker; partly restored.** The open session must again match the placement at factor 3. That it keeps old tokens for a new factor is a limit of the product, stated in `docs/cql.md`. Placement that ignored which factors are in use would remove it for factors 1 and 2, at the cost of more tokens (15 instead of 9 on three nodes) |
+| 0b3d350 | `ScaleTest` also waits for joiners to get ranges | Stricter: one more condition within the same minute |
+| 0b3d350 | `fencesAcceptorWhileProposerMayStillCountItsForgottenVote` | Only its final form was committed, so it was judged by mutation: without the acceptor's recovery delay it fails, with two contents for one epoch |
+| 1c5ccc0, c80159a, 1082b82 | Waits tell an admitted joiner from one with ranges | As strict. Faults would otherwise have preceded the move |
+| 7cfbd80 | The scenario of CASSANDRA-2434 waits until its readers know of the cutover | The old form fails by a correct refusal. But the wait let rounds add to the fill, so they are now paused at the cutover |
+| ef22459 | The simulator lowers a replication factor above the node count before its last requests, and reads the expiry clock when it sends | As strict. ALL is rightly unavailable there, copies are compared before the change, and the CQL layer reads the clock at the same point |
+| ea68c59 | `ReplicaInspector` skips nodes behind the latest epoch | As strict. The final comparison counts a skipped replica as empty, and begins only when none is behind. The check of watermarks during faults is new |
+| dbc436f, ea68c59, 80f6e17 | More kinds of faults, wider workloads, longer runs | Stricter. They change what each seed does, so a seed number names a run only together with its commit |
+| 80f6e17 | The mutation for epoch fencing removes the whole check | A coarser mutation, which says less about the simulator's sensitivity. No test of the product changed |
+| 8a97889 | The supervisor restarts a joiner whose seeds have all left | Relaxes liveness in one case that the node cannot resolve. Accepted, and added to the runbook |
+| e654ad7, 777410e | Tests without load run two at a time; test JVMs and oversubscribed nodes use a cheaper compiler and collector | No limit, workload or assertion changed. The integration tests do not run production's JIT tier |
+| b989387, d791963 | The differential test skips or avoids statements on which Cassandra is inconsistent | Not a fault test. Narrower by those cases, each of which has a comment |
+
+The version 1 data directory was rewritten once before the release, because the manifest gained a field minutes after it
+was committed. Its test caught that change. It also passes with the clock three years early or late.
