@@ -1,14 +1,14 @@
 # Independent review
 
 A reviewer who wrote none of the code followed one write and one read from the socket to the disk, read the readiness
-and purge rules, and judged every change to a test that was made after that test had failed.
+and purge rules and the transfers, and judged every change to a test that was made after that test had failed.
 
 ## Reading the request path
 
 The reading looked for an acknowledgement, vote or watermark ahead of its sync; an error that says "nothing was sent"
 after a send; unbounded queues; exceptions that a client can raise on an event loop; and mismatches with protocol v4,
 the drivers' retry rules and the semantics of `rename` and `fsync`. It found no false acknowledgement or wrong read. Not
-read: compaction, sorted files, transfers, the Paxos proposer and TLS.
+read: compaction planning, sorted files, the Paxos proposer and TLS.
 
 | Finding | Found by | Outcome |
 |---|---|---|

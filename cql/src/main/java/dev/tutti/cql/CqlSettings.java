@@ -21,15 +21,4 @@ public record CqlSettings(
         long statementCacheBytes) {
     public static final CqlSettings DEFAULTS =
             new CqlSettings(9042, 16 << 20, 64 << 10, 32_768, 128L << 20, 4 << 20, 32L << 20);
-
-    public CqlSettings withClientPort(int port) {
-        return new CqlSettings(
-                port,
-                maxRequestBytes,
-                maxUnauthenticatedBytes,
-                maxInFlightRequestsPerShard,
-                maxInFlightBytesPerShard,
-                maxPageBytes,
-                statementCacheBytes);
-    }
 }

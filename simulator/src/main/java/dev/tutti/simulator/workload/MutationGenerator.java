@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** Generates the atoms of random statements and single-partition batches. */
 final class MutationGenerator {
-    static final int MAX_TTL_SECONDS = 4;
+    private static final int MAX_TTL_SECONDS = 4;
     static final long MAX_FUTURE_MICROS = 1_000_000;
 
     /** Odd, so that values are unique and their byte order is unrelated to the order of the writes. */

@@ -22,9 +22,6 @@ import java.util.stream.IntStream;
  * far busier than the rest, and the requests of a burst race on one key.
  */
 public final class Workload {
-    /** After this time plus the grace period, every tombstone and expiring cell of a write may be purged. */
-    public static final Duration MAX_ATOM_LIFETIME = Duration.ofSeconds(MutationGenerator.MAX_TTL_SECONDS + 2);
-
     private static final int MAX_BURST_SIZE = 5;
     private static final long MAX_BURST_NANOS = 20_000_000;
 
