@@ -31,8 +31,9 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `write partly visible`, 1 in 10,000 | A corrupt block held some rows of a write that no other replica had. The rebuild kept the rows in the neighbouring blocks and spread half of the write | Storage hides the block's partitions in the whole file. Discarding the whole range was rejected: it loses more when the copy is the only one |
 | `node stopped`, 1 in 10,000 | A seed with stale metadata told a replacement that no member had the address, which is final | The seed has an empty change decided before it refuses |
 | `no progress`, 1 in 20,000 | A decommissioned node restarted after every member that it knew had left too, and ran forever without learning of it | A node that sees no live peer asks its seeds for later epochs |
-| `write partly visible`, 1 in 50,000 | A new replica admitted writes before its discard. A timed-out write that only it had superseded one cell of a later, backdated write; the discard removed the first and left the second incomplete | A copy admits no write until its discard is done; the write waits, as reads did |
+| `write partly visible` or `read went backwards`, 1 in 15,000 | A new replica admitted writes before its discard. A timed-out write that only it had superseded one cell of a later, backdated write; the discard removed the first and left the second incomplete | A copy admits no write until its discard is done; the write waits, as reads did |
 | `no progress`, 1 in 50,000 | A decommissioned acceptor stopped as the only node that knew its last epoch, and the other two, restarted, waited for it forever | It stays until a member confirms the epoch, for up to a minute. If it crashes instead, `recover-metadata` is still needed |
+| `no progress`, 1 in 50,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | **Open.** Skipping a join that is among the proposer's recent entries did not prevent it. Remembering the disk ids of former members would |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
 | Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
 | `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7, and 100 to 1,000 takes 6 |
