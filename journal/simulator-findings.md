@@ -33,10 +33,14 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 1 in 20,000 | A decommissioned node restarted after every member that it knew had left too, and ran forever without learning of it | A node that sees no live peer asks its seeds for later epochs |
 | `write partly visible` or `read went backwards`, 1 in 15,000 | A new replica admitted writes before its discard. A timed-out write that only it had superseded one cell of a later, backdated write; the discard removed the first and left the second incomplete | A copy admits no write until its discard is done; the write waits, as reads did |
 | `no progress`, 1 in 50,000 | A decommissioned acceptor stopped as the only node that knew its last epoch, and the other two, restarted, waited for it forever | It stays until a member confirms the epoch, for up to a minute. If it crashes instead, `recover-metadata` is still needed |
-| `no progress`, 1 in 50,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | **Open.** Skipping a join that is among the proposer's recent entries did not prevent it. Remembering the disk ids of former members would |
+| `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | **Open.** Ignoring the witness of a peer that is itself rolled back would fix it, but must still fence two replicas that are both old |
+| `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | **Open.** Skipping a join that is among the proposer's recent entries did not prevent it. Remembering the disk ids of former members would |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
 | Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
 | `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7, and 100 to 1,000 takes 6 |
+
+Sweeps during development ran about 130,000 seeds on successive builds. Only the last 31,500 ran on the code with all of
+these fixes, and the rarest wrong answer above took about 15,000 seeds to show, so longer sweeps may find more.
 
 The read repair bug refutes a sentence of the design: "the answer is on a majority" is not enough when a replica may
 hold it only by supersession. It kept every cell monotonic, so only the check across a write's cells saw it.
