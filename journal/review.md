@@ -28,6 +28,8 @@ Left open:
 
 ## Changed tests
 
+This covers the history up to d7a4575. Commits that only add tests are not listed.
+
 | Commit | Change | Verdict |
 |---|---|---|
 | 46af743 | `ConvergenceTest` pauses a node where it killed it | Stricter. The old expectation of a difference after a restart was wrong, because a restart repairs. The kill is kept as a second phase |
