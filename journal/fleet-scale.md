@@ -52,3 +52,35 @@ overloaded node times requests out instead of refusing them early, and drivers d
 | Requests failed in the first 15 s of the move | 4,000 `ReadFailure` and 2,400 timeouts of 1.8 million. Joiners were uncompiled, and reported up to 44 ranges unready |
 
 No run gave a wrong answer, and `tutti verify` found the copies identical after each.
+
+## Run 3: 1,000 nodes, commit 595d334
+
+The background threads now run at nice 5, and the scheduler charges CPU time. Fill reports are batched.
+
+| Finding | Evidence |
+|---|---|
+| Formation took 69 s, of which about 45 s were spent on the seeds | 997 nodes retried their admission against three one-core seeds, which were 100% busy. All then joined in one epoch |
+| The plan to offer 190,000 operations/s failed: generators reached 450 each | Three thread dumps all showed `ArrayUtils.rotate` under the driver's `DefaultLoadBalancingPolicy.newQueryPlan`. It moves one element at a time, so it is quadratic in the node count |
+| The rack's power loss has no clean error count | The generators were restarted at 500 operations/s each just as it happened. From then until the restart, no request failed; 13 timed out when the rack returned |
+| The rack converged 26 s after its restart | Sampled lag. `tutti status --require-converged` did not succeed for 122 s: it needs every node's answer, and one node missed its reports |
+| After the partition healed, one replica set took 65 s to converge, against 12 s for the rest | The network reported missing links to one of its nodes during that time. `tutti verify` found two differing rows there after 30 s, and none after 75 s |
+| Detection took 9 to 12 s, with no false alarm before it | The network had missing or silent links to at least five nodes at various times |
+
+The partition took 15 s to reach all machines and was complete for only 7 s, so it was not judged for false
+acknowledgements. In those 7 s the minority's recorder succeeded at ONE only. One machine stopped answering commands in the
+last minute; its node still served.
+
+## Run 4: 150 nodes and 15 joiners, commit b1ea11f, unmodified
+
+The load is that of runs 1 and 2. The outage lasted 149 s.
+
+| | Run 1 | Run 2 | Run 4 |
+|---|---|---|---|
+| Convergence after the restart | never under load | 58.6 s | 42.7 s |
+| Timeouts after the power loss | 23,000 | 2,900 | 73,000 |
+| From starting 15 joiners to the last cutover | | 111 s | 59 s |
+| Errors during the join | | 6,400 | 19,000 |
+
+Catch-up and cutover are fixed. The timeouts are not: survivors and joiners near 100% of their one core let requests wait
+until they expire. The counts vary 25-fold between runs at the same load. Whether the code or a few slow machines made
+run 4 worse was not isolated.
