@@ -63,7 +63,7 @@ The background threads now run at nice 5, and the scheduler charges CPU time. Fi
 | The plan to offer 190,000 operations/s failed: generators reached 450 each | Three thread dumps all showed `ArrayUtils.rotate` under the driver's `DefaultLoadBalancingPolicy.newQueryPlan`. It moves one element at a time, so it is quadratic in the node count |
 | The rack's power loss has no clean error count | The generators were restarted at 500 operations/s each just as it happened. From then until the restart, no request failed; 13 timed out when the rack returned |
 | The rack converged 26 s after its restart | Sampled lag. `tutti status --require-converged` did not succeed for 122 s: it needs every node's answer, and one node missed its reports |
-| After the partition healed, one replica set took 65 s to converge, against 12 s for the rest | The network reported missing links to one of its nodes during that time. `tutti verify` found two differing rows there after 30 s, and none after 75 s |
+| After the partition healed, one replica set took 65 s to converge, against 12 s for the rest | The network reported missing links to one of its nodes during that time. `tutti verify` found two differing rows there after 30 s, and none after 70 s |
 | Detection took 9 to 12 s, with no false alarm before it | The network had missing or silent links to at least five nodes at various times |
 
 The partition took 15 s to reach all machines and was complete for only 7 s, so it was not judged for false

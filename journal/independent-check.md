@@ -66,7 +66,37 @@ Every safety promise held. Availability was worse than the documents suggest:
 | Restarted replicas became readable slowly | With 30 MB per node, some ranges were still unready 12 s after all ports had reopened. The next partition then made 15 to 35% of the majority side's QUORUM requests fail. The cause is in [fleet-scale](fleet-scale.md) |
 | A node whose peer rack died during its restart answered no reads for 20 s | `ReadFailure` until it was vouched for |
 | A rebuilding node acknowledges no writes | The rebuild took 48 s, and QUORUM writes failed while a second replica was down |
-| A one-way partition gives timeouts, which drivers do not retry, instead of `Unavailable` | Up to half of the requests failed |
+| The one-way partition failed up to half of the requests | First blamed on the failure detector. Later runs suggest that the unready ranges were the cause |
 | `tutti status` showed negative hint counts | -24,278 |
 | Nodes logged neither a peer's failure nor a wrong clock | |
 | `tutti status --host NAME` was refused by the admin port's `Host` check | Only addresses worked |
+
+## Runs 2 and 3: commits b1ea11f and 813e60b
+
+The plan, load and seeds are those of run 1. Run 3 followed the last correctness fix.
+
+| Load | Requests, run 3 | Succeeded | Wrong answers, run 2 | Wrong answers, run 3 |
+|---|---|---|---|---|
+| `intact` history | 314,492 | 239,042 | 0 | 0 |
+| `whole` history | 517,593 | 436,415 | 0 | 0 |
+| `zolt` | about 2,250,000 | about 2,020,000 | 0 | 0 |
+
+Every safety promise in the table above held in both runs. In run 3 `tutti verify` found 1,064,048 rows identical, the
+isolated client completed 1,897 requests at ONE and none at another level, and the old disk was detected and rebuilt.
+
+An outage is judged from 2 s after its step began. In run 2 that margin was 3.4 s, because a partition took 3.3 s to apply.
+In run 3 the one-way partition took 7 s to apply, so it may have lasted only 6 s.
+
+| QUORUM traffic of the client on the majority side, run 3 | Errors |
+|---|---|
+| Power loss of a node or a rack; lost or old disk; join; decommission | Only requests on closed connections |
+| Partitioned rack; paused rack | 63 and 29 driver timeouts |
+| One-way partition | 210 timeouts and failures |
+| All nodes restart | Service resumed about 15 s after the start command |
+| No majority anywhere | No success, but mostly timeouts: `Unavailable` comes only after about 10 s, once gossip declares the peers down |
+
+Run 1's findings on readiness, hint counts, logging and host names did not recur. The rebuild now ended before the second
+disk was rolled back, so these runs did not test two rebuilds at once.
+
+Open: when the warm-up's scratch cluster closed, a convergence tick once ran after its storage had stopped
+(`Sealer.raiseTo`, "the storage engine has stopped"). It cost a warning with a stack trace, and the node started normally.
