@@ -5,14 +5,31 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 
-/** One statement kind; {@code requests} maps a non-negative random number to a request. */
-record BreadthCase(String name, LongFunction<Request> requests) {
+/**
+ * One statement kind.
+ *
+ * @param maxConcurrency keeps the latency of an expensive statement below the servers' timeouts
+ * @param requests maps a non-negative random number to a request
+ */
+record BreadthCase(String name, int maxConcurrency, LongFunction<Request> requests) {
+    BreadthCase(String name, LongFunction<Request> requests) {
+        this(name, Integer.MAX_VALUE, requests);
+    }
+
+    sealed interface Request {}
+
+    record Read(Statement<?> statement, Predicate<List<Row>> isExpected) implements Request {}
+
     /**
-     * A read with the test of its result, or a write with a read that shows its effect and the test of that result.
+     * A write. Its effect is checked by executing setUp, then the statement, then the probe.
      *
-     * @param probe null if {@code statement} is a read
+     * @param setUp the state that the statement overwrites or deletes
      */
-    record Request(Statement<?> statement, @Nullable Statement<?> probe, Predicate<List<Row>> isExpected) {}
+    record Write(Statement<?> statement, Supplier<List<Statement<?>>> setUp, Supplier<Read> probe) implements Request {
+        Write(Statement<?> statement, Supplier<Read> probe) {
+            this(statement, List::of, probe);
+        }
+    }
 }

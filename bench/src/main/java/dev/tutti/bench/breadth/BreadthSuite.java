@@ -4,7 +4,8 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
-import dev.tutti.bench.breadth.BreadthCase.Request;
+import dev.tutti.bench.breadth.BreadthCase.Read;
+import dev.tutti.bench.breadth.BreadthCase.Write;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.client.Pages;
 import dev.tutti.bench.client.SessionPool;
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  * kind of write is checked once per level, before it is timed.
  *
  * @param caseFilter selects the cases whose name it matches in part
+ * @param shouldPreload false if an earlier run has created and filled the tables of the selected cases
  */
 public record BreadthSuite(
         Pattern caseFilter,
@@ -35,25 +37,26 @@ public record BreadthSuite(
         Pace.Saturation pace,
         Duration warmUp,
         Duration duration,
-        long seed) {
+        long seed,
+        boolean shouldPreload) {
     private static final int LOAD_CONCURRENCY = 64;
 
     public void execute(BenchRun run, SessionPool pool) throws InterruptedException {
-        BreadthCases.TABLES.forEach(table -> pool.createTable(table, BreadthCases.DEFINITION, ""));
         List<CqlSession> sessions = pool.getSessions();
-        List<BreadthCases> factories = sessions.stream()
-                .map(session -> new BreadthCases(session, pool.getSettings().keyspace()))
+        String keyspace = pool.getSettings().keyspace();
+        List<List<BreadthCase>> casesBySession = sessions.stream()
+                .map(session -> createGroups(session, keyspace).stream()
+                        .flatMap(this::selectCases)
+                        .toList())
                 .toList();
-        List<List<BreadthCase>> casesBySession =
-                factories.stream().map(this::selectCases).toList();
         if (casesBySession.getFirst().isEmpty()) {
             throw new IllegalArgumentException("no case matches " + caseFilter);
         }
-        run.runStep("preload", () -> {
-            List<Statement<?>> load = factories.getFirst().createLoadStatements();
-            BulkExecutor.executeAll(
-                    load.size(), LOAD_CONCURRENCY, index -> executeAtAll(sessions.getFirst(), load.get((int) index)));
-        });
+        if (shouldPreload) {
+            run.runStep(
+                    "preload",
+                    () -> createGroups(sessions.getFirst(), keyspace).forEach(group -> preload(pool, group)));
+        }
         var random = new SplittableRandom(seed);
         for (int caseIndex = 0; caseIndex < casesBySession.getFirst().size(); caseIndex++) {
             for (DefaultConsistencyLevel level : levels) {
@@ -61,22 +64,43 @@ public record BreadthSuite(
                 for (int index = 0; index < sessions.size(); index++) {
                     var source = new Source(
                             run, sessions.get(index), casesBySession.get(index).get(caseIndex), level, random.split());
-                    source.prepareAndCheck(factories.get(index));
+                    source.prepareAndCheck();
                     sources.add(source);
                 }
-                measureCase(run, casesBySession.getFirst().get(caseIndex).name() + "/" + level, sources);
+                measureCase(run, casesBySession.getFirst().get(caseIndex), level, sources);
             }
         }
     }
 
-    private List<BreadthCase> selectCases(BreadthCases factory) {
-        return Stream.concat(factory.createReadCases().stream(), factory.createWriteCases().stream())
-                .filter(breadthCase -> caseFilter.matcher(breadthCase.name()).find())
+    private List<CaseGroup> createGroups(CqlSession session, String keyspace) {
+        return Stream.of(
+                        new StatementCases(session, keyspace),
+                        new SchemaCases(session, keyspace),
+                        new ExtremeCases(session, keyspace))
+                .filter(group -> selectCases(group).findAny().isPresent())
                 .toList();
     }
 
-    private void measureCase(BenchRun run, String name, List<OperationSource> sources) throws InterruptedException {
-        try (LoadGenerator load = run.startLoad(sources, pace)) {
+    private Stream<BreadthCase> selectCases(CaseGroup group) {
+        return group.createCases().stream()
+                .filter(breadthCase -> caseFilter.matcher(breadthCase.name()).find());
+    }
+
+    private static void preload(SessionPool pool, CaseGroup group) {
+        group.getTables()
+                .forEach(table ->
+                        pool.createTable(CaseGroup.TABLE_PREFIX + table.name(), table.definition(), table.options()));
+        List<Statement<?>> load = group.createLoadStatements();
+        CqlSession session = pool.getSessions().getFirst();
+        BulkExecutor.executeAll(load.size(), LOAD_CONCURRENCY, index -> executeAtAll(session, load.get((int) index)));
+    }
+
+    private void measureCase(
+            BenchRun run, BreadthCase breadthCase, DefaultConsistencyLevel level, List<OperationSource> sources)
+            throws InterruptedException {
+        String name = breadthCase.name() + "/" + level;
+        var casePace = new Pace.Saturation(Math.min(pace.concurrency(), breadthCase.maxConcurrency()));
+        try (LoadGenerator load = run.startLoad(sources, casePace)) {
             load.takeSample(warmUp);
             Window total = run.measure(load, name, duration).total();
             run.require(total.sumErrors() == 0, name + " had errors: " + total.errorCounts());
@@ -96,48 +120,49 @@ public record BreadthSuite(
             implements OperationSource {
 
         /** Prepares the case's statements, which blocks, and checks the effect of a write. */
-        void prepareAndCheck(BreadthCases factory) {
+        void prepareAndCheck() {
             long number = drawNumber();
-            Request request = breadthCase.requests().apply(number);
-            Statement<?> probe = request.probe();
-            if (probe != null) {
-                Statement<?> previousState = factory.createPreviousState(number);
-                BulkExecutor.executeWithRetries(() -> executeAtAll(session, previousState)
-                        .thenCompose(
-                                _ -> session.executeAsync(request.statement().setConsistencyLevel(level)))
-                        .thenCompose(_ ->
-                                readAndCheck(probe.setConsistencyLevel(DefaultConsistencyLevel.ALL), request, number)));
+            if (breadthCase.requests().apply(number) instanceof Write write) {
+                for (Statement<?> setUp : write.setUp().get()) {
+                    BulkExecutor.executeWithRetries(() -> executeAtAll(session, setUp));
+                }
+                Statement<?> statement = write.statement().setConsistencyLevel(level);
+                BulkExecutor.executeWithRetries(() -> session.executeAsync(statement));
+                Read probe = write.probe().get();
+                BulkExecutor.executeWithRetries(() -> readAndCheck(probe, DefaultConsistencyLevel.ALL, number));
             }
         }
 
         @Override
         public Operation startOperation() {
             long number = drawNumber();
-            Request request = breadthCase.requests().apply(number);
-            Statement<?> statement = request.statement().setConsistencyLevel(level);
-            return request.probe() == null
-                    ? new Operation(false, readAndCheck(statement, request, number))
-                    : new Operation(true, session.executeAsync(statement));
+            return switch (breadthCase.requests().apply(number)) {
+                case Read read -> new Operation(false, readAndCheck(read, level, number));
+                case Write write ->
+                    new Operation(true, session.executeAsync(write.statement().setConsistencyLevel(level)));
+            };
         }
 
         private long drawNumber() {
             return random.nextLong(1L << 62);
         }
 
-        private CompletionStage<?> readAndCheck(Statement<?> read, Request request, long number) {
-            return Pages.readAll(session, read, row -> row).thenAccept(rows -> {
-                if (!request.isExpected().test(rows)) {
-                    List<String> firstRows = rows.stream()
-                            .limit(3)
-                            .map(Row::getFormattedContents)
-                            .toList();
-                    run.getViolations()
-                            .add(
-                                    ViolationKind.INVALID_RESULT,
-                                    "%s/%s number=%d rowCount=%d firstRows=%.500s"
-                                            .formatted(breadthCase.name(), level, number, rows.size(), firstRows));
-                }
-            });
+        private CompletionStage<?> readAndCheck(Read read, DefaultConsistencyLevel readLevel, long number) {
+            return Pages.readAll(session, read.statement().setConsistencyLevel(readLevel), row -> row)
+                    .thenAccept(rows -> {
+                        if (!read.isExpected().test(rows)) {
+                            List<String> firstRows = rows.stream()
+                                    .limit(3)
+                                    .map(Row::getFormattedContents)
+                                    .toList();
+                            run.getViolations()
+                                    .add(
+                                            ViolationKind.INVALID_RESULT,
+                                            "%s/%s number=%d rowCount=%d firstRows=%.500s"
+                                                    .formatted(
+                                                            breadthCase.name(), level, number, rows.size(), firstRows));
+                        }
+                    });
         }
     }
 }

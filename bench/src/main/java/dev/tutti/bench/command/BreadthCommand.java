@@ -54,9 +54,13 @@ public final class BreadthCommand extends ReportingCommand {
                     "Selects the request sequence and the written keys; use a new one for each run on the same tables.")
     long seed = System.currentTimeMillis();
 
+    @Option(names = "--no-preload", description = "Reuse the tables of an earlier run of these cases.")
+    boolean skipsPreload;
+
     @Override
     Report createReport(Progress progress) throws IOException, InterruptedException {
-        var suite = new BreadthSuite(caseFilter, levels, new Pace.Saturation(concurrency), warmUp, duration, seed);
+        var suite = new BreadthSuite(
+                caseFilter, levels, new Pace.Saturation(concurrency), warmUp, duration, seed, !skipsPreload);
         var run = new BenchRun(cluster.getEffectiveControl(), duration, connection.requestTimeout, progress);
         try (SessionPool pool = SessionPool.connect(connection.createSettings(true))) {
             suite.execute(run, pool);

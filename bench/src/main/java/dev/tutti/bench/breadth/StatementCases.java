@@ -1,69 +1,61 @@
 package dev.tutti.bench.breadth;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
-import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
-import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import dev.tutti.bench.breadth.BreadthCase.Read;
 import dev.tutti.bench.breadth.BreadthCase.Request;
-import dev.tutti.bench.client.SessionPool;
+import dev.tutti.bench.breadth.BreadthCase.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
-/** The statements of the breadth suite for one session. Reads use tables that never change. Thread-safe. */
-final class BreadthCases {
-    static final List<String> TABLES = List.of("breadth_small", "breadth_wide", "breadth_large", "breadth_writes");
-    static final String DEFINITION =
+/** One case per statement kind, on tables of one layout. */
+final class StatementCases extends CaseGroup {
+    private static final String DEFINITION =
             "k bigint, c int, v text, tags set<int>, attributes map<int, text>, PRIMARY KEY (k, c)";
 
     private static final int SMALL_PARTITION_COUNT = 10_000;
     private static final int SMALL_ROW_COUNT = 20;
     private static final int WIDE_ROW_COUNT = 100_000;
     private static final int LARGE_PARTITION_COUNT = 200;
-    private static final int LOAD_BATCH_ROWS = 100;
+    private static final int SCAN_CONCURRENCY = 12;
     private static final Set<Integer> TAGS = Set.of(1, 2, 3, 5, 8);
     private static final Map<Integer, String> ATTRIBUTES = Map.of(1, "artist", 2, "album", 3, "genre");
-    private static final String LARGE_VALUE = new SplittableRandom(0)
-            .ints(1 << 16, 'a', 'z' + 1)
-            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
-            .toString();
+    private static final String LARGE_VALUE = createText(1 << 16);
 
     private static final String INSERT = "INSERT INTO $%s (k, c, v) VALUES (?, ?, ?)";
     private static final String SELECT_SMALL = "SELECT k, c, v FROM $small WHERE ";
     private static final String SELECT_WIDE = "SELECT k, c, v FROM $wide WHERE k = ? AND ";
 
-    private final CqlSession session;
-    private final String tablePrefix;
-    private final Map<String, PreparedStatement> statements = new ConcurrentHashMap<>();
-
-    BreadthCases(CqlSession session, String keyspace) {
-        this.session = session;
-        this.tablePrefix = keyspace + ".breadth_";
+    StatementCases(CqlSession session, String keyspace) {
+        super(session, keyspace);
     }
 
-    /** Returns the writes that fill the tables of the read cases. */
+    @Override
+    List<Table> getTables() {
+        return Stream.of("small", "wide", "large", "writes")
+                .map(name -> new Table(name, DEFINITION, ""))
+                .toList();
+    }
+
+    @Override
     List<Statement<?>> createLoadStatements() {
         var load = new ArrayList<Statement<?>>();
         for (long partition = 0; partition < SMALL_PARTITION_COUNT; partition++) {
             long key = partition;
             load.add(createBatch(BatchType.UNLOGGED, SMALL_ROW_COUNT, row -> bindInsert("small", key, row)));
         }
-        for (int batch = 0; batch < WIDE_ROW_COUNT / LOAD_BATCH_ROWS; batch++) {
-            int startRow = batch * LOAD_BATCH_ROWS;
-            load.add(createBatch(BatchType.UNLOGGED, LOAD_BATCH_ROWS, row -> bindInsert("wide", 0, startRow + row)));
-        }
+        load.addAll(createLoadBatches(WIDE_ROW_COUNT, row -> bindInsert("wide", 0, row)));
         for (long key = 0; key < LARGE_PARTITION_COUNT; key++) {
             load.add(bind(INSERT.formatted("large"), key, 0, LARGE_VALUE));
             load.add(bind("INSERT INTO $large (k, c, tags, attributes) VALUES (?, 1, ?, ?)", key, TAGS, ATTRIBUTES));
@@ -71,7 +63,13 @@ final class BreadthCases {
         return load;
     }
 
-    List<BreadthCase> createReadCases() {
+    @Override
+    List<BreadthCase> createCases() {
+        return Stream.concat(createReadCases().stream(), createWriteCases().stream())
+                .toList();
+    }
+
+    private List<BreadthCase> createReadCases() {
         return List.of(
                 readSmall(
                         "point-read", key -> expectRows(bind(SELECT_SMALL + "k = ? AND c = ?", key, 7), key, 7, 1, 1)),
@@ -102,15 +100,11 @@ final class BreadthCases {
                 readSmall("in-partitions", this::createPartitionInRead),
                 readSmall(
                         "count",
-                        key -> new Request(
-                                bind("SELECT count(*) FROM $small WHERE k = ?", key),
-                                null,
-                                testSingleRow(row -> row.getLong(0) == SMALL_ROW_COUNT))),
+                        key -> expectCount(bind("SELECT count(*) FROM $small WHERE k = ?", key), SMALL_ROW_COUNT)),
                 readSmall(
                         "token-scan",
-                        key -> new Request(
+                        key -> new Read(
                                 bind(SELECT_SMALL + "token(k) >= token(?) LIMIT 200", key),
-                                null,
                                 rows -> rows.size() >= SMALL_ROW_COUNT
                                         && rows.getFirst().getLong(0) == key
                                         && IntStream.range(0, rows.size())
@@ -130,24 +124,39 @@ final class BreadthCases {
                         row -> expectRows(
                                 bind(SELECT_WIDE + "c >= ? LIMIT 1000", 0L, row).setPageSize(100), 0, row, 1, 1000)),
                 new BreadthCase(
+                        "wide-count",
+                        SCAN_CONCURRENCY,
+                        _ -> expectCount(bind("SELECT count(*) FROM $wide WHERE k = 0"), WIDE_ROW_COUNT)),
+                new BreadthCase(
+                        "full-scan",
+                        SCAN_CONCURRENCY,
+                        _ -> new Read(
+                                bind("SELECT k, c, v FROM $small"),
+                                testRows(
+                                        SMALL_PARTITION_COUNT * SMALL_ROW_COUNT,
+                                        (row, index) -> isRow(row, row.getLong(0), index % SMALL_ROW_COUNT)))),
+                new BreadthCase(
+                        "small-table-scan",
+                        SCAN_CONCURRENCY,
+                        _ -> new Read(
+                                bind("SELECT DISTINCT k FROM $large"), rows -> rows.size() == LARGE_PARTITION_COUNT)),
+                new BreadthCase(
                         "large-read",
-                        number -> new Request(
+                        number -> new Read(
                                 bind("SELECT v FROM $large WHERE k = ? AND c = 0", number % LARGE_PARTITION_COUNT),
-                                null,
                                 testSingleRow(row -> LARGE_VALUE.equals(row.getString(0))))),
                 new BreadthCase(
                         "collection-read",
-                        number -> new Request(
+                        number -> new Read(
                                 bind(
                                         "SELECT tags, attributes FROM $large WHERE k = ? AND c = 1",
                                         number % LARGE_PARTITION_COUNT),
-                                null,
                                 testSingleRow(
                                         row -> TAGS.equals(row.getObject(0)) && ATTRIBUTES.equals(row.getObject(1))))));
     }
 
     /** Each write goes to the partition named by its random number. */
-    List<BreadthCase> createWriteCases() {
+    private List<BreadthCase> createWriteCases() {
         return List.of(
                 write("insert", key -> bindInsert("writes", key, 0), 1),
                 write(
@@ -181,6 +190,10 @@ final class BreadthCases {
                         row -> Map.of(1, "artist").equals(row.getObject(0))),
                 write("batch", key -> createBatch(BatchType.LOGGED, 10, row -> bindInsert("writes", key, row)), 10),
                 write(
+                        "batch-100",
+                        key -> createBatch(BatchType.UNLOGGED, 100, row -> bindInsert("writes", key, row)),
+                        100),
+                write(
                         "batch-partitions",
                         key -> createBatch(BatchType.UNLOGGED, 10, index -> bindInsert("writes", key + index, 0)),
                         1),
@@ -189,8 +202,8 @@ final class BreadthCases {
                 write("delete-partition", key -> bind("DELETE FROM $writes WHERE k = ?", key), 0));
     }
 
-    /** Returns an insert that a write case with the random number {@code key} overwrites or deletes. */
-    Statement<?> createPreviousState(long key) {
+    /** Returns an insert that a write case on the partition overwrites or deletes. */
+    private Statement<?> createPreviousState(long key) {
         return bind(INSERT.formatted("writes"), key, 0, "previous");
     }
 
@@ -200,12 +213,9 @@ final class BreadthCases {
                 .sorted()
                 .boxed()
                 .toList();
-        return new Request(
+        return new Read(
                 bind(SELECT_SMALL + "k IN ? AND c = 7", keys),
-                null,
-                rows -> rows.size() == keys.size()
-                        && IntStream.range(0, keys.size())
-                                .allMatch(index -> isRow(rows.get(index), keys.get(index), 7)));
+                testRows(keys.size(), (row, index) -> isRow(row, keys.get(index), 7)));
     }
 
     private static BreadthCase readSmall(String name, LongFunction<Request> requests) {
@@ -220,10 +230,11 @@ final class BreadthCases {
     private BreadthCase write(String name, LongFunction<Statement<?>> writes, int expectedRowCount) {
         return new BreadthCase(
                 name,
-                key -> new Request(
+                key -> new Write(
                         writes.apply(key),
-                        bind("SELECT k, c, v FROM $writes WHERE k = ?", key),
-                        testRows(key, 0, 1, expectedRowCount)));
+                        () -> List.of(createPreviousState(key)),
+                        () -> expectRows(
+                                bind("SELECT k, c, v FROM $writes WHERE k = ?", key), key, 0, 1, expectedRowCount)));
     }
 
     private BreadthCase writeCell(
@@ -231,21 +242,19 @@ final class BreadthCases {
         String probe = "SELECT " + selector + " FROM $writes WHERE k = ? AND c = 0";
         return new BreadthCase(name, number -> {
             BoundStatement write = writes.apply(number);
-            return new Request(write, bind(probe, write.getLong("k")), testSingleRow(isExpected));
+            return new Write(
+                    write,
+                    () -> List.of(createPreviousState(number)),
+                    () -> new Read(bind(probe, write.getLong("k")), testSingleRow(isExpected)));
         });
     }
 
-    private static Request expectRows(Statement<?> read, long key, int firstRow, int step, int rowCount) {
-        return new Request(read, null, testRows(key, firstRow, step, rowCount));
+    private static Read expectRows(Statement<?> read, long key, int firstRow, int step, int rowCount) {
+        return new Read(read, testRows(rowCount, (row, index) -> isRow(row, key, firstRow + index * step)));
     }
 
-    private static Predicate<List<Row>> testRows(long key, int firstRow, int step, int rowCount) {
-        return rows -> rows.size() == rowCount
-                && IntStream.range(0, rowCount).allMatch(index -> isRow(rows.get(index), key, firstRow + index * step));
-    }
-
-    private static Predicate<List<Row>> testSingleRow(Predicate<Row> isExpected) {
-        return rows -> rows.size() == 1 && isExpected.test(rows.getFirst());
+    private static Read expectCount(Statement<?> read, long count) {
+        return new Read(read, testSingleRow(row -> row.getLong(0) == count));
     }
 
     private static boolean isRow(Row actual, long key, int row) {
@@ -258,23 +267,7 @@ final class BreadthCases {
         return "value of row " + row + " in " + key;
     }
 
-    private static Statement<?> createBatch(BatchType type, int statementCount, IntFunction<BoundStatement> members) {
-        return BatchStatement.newInstance(
-                type, IntStream.range(0, statementCount).mapToObj(members).toArray(BoundStatement[]::new));
-    }
-
     private BoundStatement bindInsert(String table, long key, int row) {
         return bind("INSERT INTO $" + table + " (k, c, v) VALUES (?, ?, ?)", key, row, formatValue(key, row));
-    }
-
-    /** Binds {@code cql}, in which {@code $} abbreviates the common prefix of the table names. Blocks on first use. */
-    private BoundStatement bind(String cql, Object... values) {
-        return statements
-                .computeIfAbsent(cql, _ -> SessionPool.prepare(session, cql.replace("$", tablePrefix)))
-                .bind(values);
-    }
-
-    private Statement<?> createSimple(String cql) {
-        return SimpleStatement.newInstance(cql.replace("$", tablePrefix));
     }
 }
