@@ -24,6 +24,7 @@ public final class Replica {
     private final Convergence convergence;
     private final long maxClockOffsetMicros;
     private final ReadResultBuilder listingBuilder = new ReadResultBuilder();
+    private final RecentWrites recentWrites = new RecentWrites();
 
     public Replica(ShardContext shard, long maxClockOffsetMicros) {
         this.shard = shard;
@@ -51,7 +52,7 @@ public final class Replica {
                 || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
         } else if (convergence.canAdmitWrites(table.keyspaceId(), range)) {
-            admit(new AdmittedWrite(table.keyspaceId(), range, times, shard.getMonotonicNanos(), responder), mutation);
+            admit(new AdmittedWrite(table.keyspaceId(), range, mutation, times, responder));
         } else if (mayWait) {
             shard.loop()
                     .requireSuccess(convergence
@@ -62,10 +63,10 @@ public final class Replica {
         }
     }
 
-    private void admit(AdmittedWrite write, Mutation mutation) {
-        WriteAdmission admission = shard.storage().write(mutation, write);
+    private void admit(AdmittedWrite write) {
+        WriteAdmission admission = shard.storage().write(write.mutation, write);
         switch (admission) {
-            case ACCEPTED -> write.record(mutation.computeHash());
+            case ACCEPTED -> write.record();
             case OVERLOADED -> write.responder.respond(ReplicaStatus.OVERLOADED, 0);
             case DISK_FULL -> write.responder.respond(ReplicaStatus.DISK_FULL, 0);
             case STOPPED -> write.responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
@@ -75,7 +76,8 @@ public final class Replica {
     public void read(Fence fence, ReplicaRead request, ReplicaResponder responder) {
         var read = new ActiveRead(fence, request, responder);
         if (request.hasFlag(ReplicaRead.AWAITS_ADMITTED_WRITES)) {
-            shard.loop().requireSuccess(shard.storage().awaitDurable().handle((_, _) -> read.start()));
+            // The write may still be in the input of another connection that this iteration reads.
+            shard.loop().runAfterBatch(read::startAfterPendingWrites);
         } else {
             read.start();
         }
@@ -101,20 +103,23 @@ public final class Replica {
     private final class AdmittedWrite implements WriteCallback {
         private final int keyspaceId;
         private final int range;
+        private final Mutation mutation;
         private final Mutation.Times times;
-        private final long startNanos;
+        private final long startNanos = shard.getMonotonicNanos();
         private final ReplicaResponder responder;
 
-        AdmittedWrite(int keyspaceId, int range, Mutation.Times times, long startNanos, ReplicaResponder responder) {
+        AdmittedWrite(int keyspaceId, int range, Mutation mutation, Mutation.Times times, ReplicaResponder responder) {
             this.keyspaceId = keyspaceId;
             this.range = range;
             this.times = times;
-            this.startNanos = startNanos;
+            this.mutation = mutation;
             this.responder = responder;
         }
 
         /** A merged hint has several stamps. It enters the sums at both ends, so any round that it spans scans. */
-        void record(long hash) {
+        void record() {
+            recentWrites.recordAdmission(mutation.key());
+            long hash = mutation.computeHash();
             convergence.recordAdmittedWrite(keyspaceId, range, times.minStamp(), hash);
             if (times.maxStamp() != times.minStamp()) {
                 convergence.recordAdmittedWrite(keyspaceId, range, times.maxStamp(), hash);
@@ -123,6 +128,7 @@ public final class Replica {
 
         @Override
         public void onDurable() {
+            recentWrites.recordCompletion(mutation);
             long nowNanos = shard.getMonotonicNanos();
             shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
             boolean counts = convergence.canAcknowledgeWrites(keyspaceId, range);
@@ -131,6 +137,7 @@ public final class Replica {
 
         @Override
         public void onFailure(IOException failure) {
+            recentWrites.recordCompletion(null);
             convergence.recordLostWrite(keyspaceId, range, times.minStamp());
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
         }
@@ -150,6 +157,14 @@ public final class Replica {
             this.request = request;
             this.responder = responder;
             range = getRange(request.command().key());
+        }
+
+        void startAfterPendingWrites() {
+            if (recentWrites.mayHavePendingWrite(request.command().key())) {
+                shard.loop().requireSuccess(shard.storage().awaitDurable().handle((_, _) -> start()));
+            } else {
+                start();
+            }
         }
 
         /** Returns whether the read went to storage. */
@@ -220,11 +235,17 @@ public final class Replica {
             if (isAsynchronous && !checkMayAnswer()) {
                 return;
             }
-            if (request.hasFlag(ReplicaRead.HAS_EXPECTED_HASH) && result.computeHash() == request.expectedHash()) {
+            if (isExpected(result)) {
                 responder.respond(ReplicaStatus.SAME_HASH, watermark);
             } else {
                 responder.respond(ReplicaStatus.OK, watermark, result);
             }
+        }
+
+        private boolean isExpected(ReadResult result) {
+            return request.hasFlag(ReplicaRead.HAS_EXPECTED_ROWS)
+                    ? recentWrites.hasApplied(request.expectedRows(), request.command(), result)
+                    : request.hasFlag(ReplicaRead.HAS_EXPECTED_HASH) && result.computeHash() == request.expectedHash();
         }
 
         @Override

@@ -2,6 +2,7 @@ package dev.tutti.replication.replica;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ReadCommand;
 
 /**
@@ -9,18 +10,22 @@ import dev.tutti.core.data.ReadCommand;
  *
  * @param flags a combination of this record's constants
  * @param expectedHash with {@link #HAS_EXPECTED_HASH}, the hash of a result that the coordinator already has
+ * @param expectedRows with {@link #HAS_EXPECTED_ROWS}, atoms that another replica has shown; otherwise empty
  */
-public record ReplicaRead(ReadCommand command, int flags, long expectedHash) {
+public record ReplicaRead(ReadCommand command, int flags, long expectedHash, byte[] expectedRows) {
     /** The command lists partitions; see {@link PartitionListing}. */
     public static final int IS_LISTING = 1;
 
     /** The consistency level cannot be met without a replica that is only vouched for. */
     public static final int ACCEPTS_VOUCHED = 2;
 
-    /** The replica first waits until the writes that it has admitted are visible. */
+    /** The replica first waits until the writes to the partition that it has admitted are visible. */
     public static final int AWAITS_ADMITTED_WRITES = 4;
 
     public static final int HAS_EXPECTED_HASH = 8;
+
+    /** The replica answers as for a matching hash if it has applied the writes of expectedRows. */
+    public static final int HAS_EXPECTED_ROWS = 16;
 
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
@@ -29,9 +34,18 @@ public record ReplicaRead(ReadCommand command, int flags, long expectedHash) {
     public void writeTo(ByteWriter output) {
         command.writeTo(output);
         output.writeByte(flags).writeLong(expectedHash);
+        if (hasFlag(HAS_EXPECTED_ROWS)) {
+            output.writeSizedBytes(expectedRows);
+        }
     }
 
     public static ReplicaRead readFrom(ByteReader input) {
-        return new ReplicaRead(ReadCommand.readFrom(input), input.readUnsignedByte(), input.readLong());
+        ReadCommand command = ReadCommand.readFrom(input);
+        int flags = input.readUnsignedByte();
+        return new ReplicaRead(
+                command,
+                flags,
+                input.readLong(),
+                (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes());
     }
 }

@@ -7,7 +7,7 @@ import dev.tutti.core.bytes.MalformedDataException;
 public enum ReplicaStatus {
     /** The write is durable, or the read has a result. The detail of a read is the range watermark. */
     OK("succeeded"),
-    /** Like OK, for a read whose result has the hash that the request gave. */
+    /** Like OK, for a read whose result has the hash or the rows that the request expected. */
     SAME_HASH("succeeded"),
     /** The detail is the replica's epoch. */
     STALE_METADATA("has newer placement or schema"),

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.replica.ReplicaRead;
@@ -27,8 +28,9 @@ final class FetchAttempt extends ReadAttempt {
     ReplicaRead createRead(int slot, int flags) {
         int allFlags = flags | (read.isListing ? ReplicaRead.IS_LISTING : 0);
         return firstAnswer == null
-                ? new ReplicaRead(command, allFlags, 0)
-                : new ReplicaRead(command, allFlags | ReplicaRead.HAS_EXPECTED_HASH, firstAnswer.computeHash());
+                ? new ReplicaRead(command, allFlags, 0, Bytes.EMPTY)
+                : new ReplicaRead(
+                        command, allFlags | ReplicaRead.HAS_EXPECTED_HASH, firstAnswer.computeHash(), Bytes.EMPTY);
     }
 
     @Override
@@ -68,16 +70,19 @@ final class FetchAttempt extends ReadAttempt {
         }
         coordinator.counters.mismatchedReadCount++;
         int holderMask = 0;
+        var missingRows = new byte[answers.length][];
         for (int slot = 0; slot < answers.length; slot++) {
             ReadResult answer = answers[slot];
-            if (answer != null && coordinator.reconciler.contains(answer, merge)) {
+            missingRows[slot] =
+                    answer == null ? merge.coveredRows() : coordinator.reconciler.findMissingRows(answer, merge);
+            if (answer != null && missingRows[slot].length == 0) {
                 holderMask |= 1 << slot;
             }
         }
         if (isSatisfied(holderMask)) {
             read.succeed(merge.result(), nowNanos);
         } else {
-            new RepairAttempt(this, merge, holderMask, nowNanos).start();
+            new RepairAttempt(this, merge, missingRows, holderMask, nowNanos).start();
         }
     }
 

@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The second phase of a read whose answers differed: holds the merged answer back until enough replicas have it, so
- * that no later read goes backwards. The difference is usually a write in flight, so a replica is first read again
- * after its admitted writes are visible; only one that still lacks something pulls the partition.
+ * that no later read goes backwards. The difference is usually a write in flight, so a replica is first asked
+ * whether it has applied what it lacked, after its admitted writes are visible; only if not does it pull the partition.
  */
 final class RepairAttempt extends ReadAttempt {
     private final Reconciler.Merge merge;
+
+    /** Per slot, the atoms of the merge that the replica has not shown. */
+    private final byte[][] missingRows;
 
     /** Replicas that together expose the merged answer. */
     private final int sourceMask;
@@ -22,9 +25,10 @@ final class RepairAttempt extends ReadAttempt {
     /** The awaited replicas that are pulling the partition. */
     private int pullingMask;
 
-    RepairAttempt(FetchAttempt fetch, Reconciler.Merge merge, int holderMask, long nowNanos) {
+    RepairAttempt(FetchAttempt fetch, Reconciler.Merge merge, byte[][] missingRows, int holderMask, long nowNanos) {
         super(fetch.read, fetch.route, merge.coveredCommand(), fetch.aliveMask, nowNanos);
         this.merge = merge;
+        this.missingRows = missingRows;
         sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.succeededMask;
         succeededMask = holderMask;
         vouchedMask = fetch.vouchedMask;
@@ -32,12 +36,16 @@ final class RepairAttempt extends ReadAttempt {
 
     @Override
     ReplicaRead createRead(int slot, int flags) {
-        return new ReplicaRead(command, flags | ReplicaRead.AWAITS_ADMITTED_WRITES, 0);
+        return new ReplicaRead(
+                command,
+                flags | ReplicaRead.AWAITS_ADMITTED_WRITES | ReplicaRead.HAS_EXPECTED_ROWS,
+                0,
+                missingRows[slot]);
     }
 
     @Override
     void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
-        if (coordinator.reconciler.contains(result, merge)) {
+        if (status == ReplicaStatus.SAME_HASH) {
             recordSuccess(slot);
             return;
         }

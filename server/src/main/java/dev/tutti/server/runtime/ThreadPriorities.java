@@ -29,7 +29,8 @@ public final class ThreadPriorities {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
     private static final @Nullable Long SCHED_SETATTR_NUMBER =
             Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
-    private static final List<String> JVM_WORKER_PREFIXES = List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ZDriver");
+    private static final List<String> JVM_WORKER_PREFIXES =
+            List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
     private static final int CURRENT_THREAD = 0;
 
     // The layout of struct sched_attr.
