@@ -138,7 +138,10 @@ public final class DataNode {
 
     /** Completes accepted writes and closes the files. The caller then stops the loops. */
     public CompletableFuture<?> close() {
-        return callOnShards(shard -> shard.context().storage().close());
+        return callOnShards(shard -> {
+            shard.context().convergence().stop();
+            return shard.context().storage().close();
+        });
     }
 
     private <T> CompletableFuture<List<T>> callOnShards(Function<Shard, CompletableFuture<T>> operation) {

@@ -103,6 +103,7 @@ public final class Sweep implements Callable<Integer> {
         Throwable failure = result.failure();
         if (failure != null) {
             hasFailure = true;
+            System.err.printf("seed %d failed: %s%n", result.seed(), describeKind(failure));
             seedsByFailureKind
                     .computeIfAbsent(describeKind(failure), _ -> new ArrayList<>())
                     .add(result.seed());

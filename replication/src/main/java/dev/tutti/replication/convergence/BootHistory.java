@@ -12,6 +12,9 @@ record BootHistory(List<Witness> boots) {
 
     private static final int MAX_BOOT_COUNT = 256;
 
+    /** Peers may have witnessed different lost starts, so the number of the current one leaves room above them. */
+    private static final long ROLLBACK_BOOT_NUMBER_GAP = 1 << 16;
+
     /** Returns the history in which the current start ended at recoveredPosition and a new one has begun. */
     BootHistory startBoot(long bootId, long recoveredPosition) {
         var next = new ArrayList<>(boots.subList(Math.max(0, boots.size() + 1 - MAX_BOOT_COUNT), boots.size()));
@@ -23,6 +26,17 @@ record BootHistory(List<Witness> boots) {
         }
         next.add(new Witness(bootNumber, bootId, Long.MAX_VALUE));
         return new BootHistory(next);
+    }
+
+    /**
+     * Returns the history of a disk that rebuilds all its ranges because it lacks the witnessed position. It begins
+     * with the current start, numbered above the lost ones. A witness of those, which a peer's restored disk can
+     * present at any later time, is then older than the history and proves no further rollback.
+     */
+    BootHistory restartAfterRollback(Witness lost) {
+        Witness current = boots.getLast();
+        long bootNumber = Math.max(current.bootNumber(), lost.bootNumber()) + ROLLBACK_BOOT_NUMBER_GAP;
+        return new BootHistory(List.of(new Witness(bootNumber, current.bootId(), current.position())));
     }
 
     Witness createWitness(long durablePosition) {

@@ -15,6 +15,9 @@ public interface Convergence {
     /** Starts rounds. The future completes once the disk has been checked against the reachable witnesses. */
     CompletableFuture<Void> start();
 
+    /** Starts no further work, and persists nothing more. Call it before storage is closed. */
+    void stop();
+
     /**
      * Completes once every range answers reads, or else after the few seconds in which reachable peers confirm a
      * restarted replica without a backlog. A node waits for this before it opens its client port.

@@ -26,7 +26,7 @@ public final class ConvergenceService implements Convergence {
     private final ConvergenceContext context;
     private final StateStore store;
     private final ReplicaTable table;
-    private final BootHistory bootHistory;
+    private final RollbackDetector rollbacks;
     private final PurgeRules purgeRules;
     private final Sealer sealer;
     private final FillProgress fillProgress = new FillProgress();
@@ -39,6 +39,7 @@ public final class ConvergenceService implements Convergence {
     private final ProgressWaiters waiters;
 
     private boolean isStarted;
+    private boolean isStopped;
     private boolean isAdvanceScheduled;
     private boolean isCaughtUp = true;
     private long lastAdmittedStamp;
@@ -59,12 +60,12 @@ public final class ConvergenceService implements Convergence {
         context = new ConvergenceContext(settings, transfer, cluster, metadataView, sealClock);
         store = new StateStore(storage);
         table = new ReplicaTable(context);
-        bootHistory = store.loadBootHistory().startBoot(loop.getRandom().nextLong(), storage.getRecoveredPosition());
+        rollbacks = new RollbackDetector(context, table, store);
         StateStore.SealState sealState = store.loadSeal();
         purgeRules = new PurgeRules(context, table, sealState.timestampFloors());
         sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
         waiters = new ProgressWaiters(context, table);
-        rounds = new RoundRunner(context, table, store, sealer, bootHistory, waiters, this::scheduleAdvance);
+        rounds = new RoundRunner(context, table, store, sealer, rollbacks, waiters, this::scheduleAdvance);
         pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::scheduleAdvance);
         discarder = new Discarder(context, table, store, sealer, this::scheduleAdvance);
         partitionRepairer = new PartitionRepairer(context, table, discarder);
@@ -84,9 +85,10 @@ public final class ConvergenceService implements Convergence {
         DamageReport damage = storage.getDamage();
         // Acknowledging damage may wait for disk space, and nothing below depends on it.
         context.loop().requireSuccess(damage == null ? store.save(table) : discarder.handleDamage(damage));
-        return store.saveBootHistory(bootHistory)
+        return rollbacks
+                .recordStart()
                 .thenCompose(_ -> {
-                    new RoundResponder(context, table, sealer, purgeRules, bootHistory).start(this::requestRound);
+                    new RoundResponder(context, table, sealer, purgeRules, rollbacks).start(this::requestRound);
                     new PullResponder(context, table, sealer, purgeRules, this::scheduleAdvance).start();
                     partitionRepairer.start();
                     return rounds.runAllRounds();
@@ -99,6 +101,11 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
+    public void stop() {
+        isStopped = true;
+    }
+
+    @Override
     public CompletableFuture<Void> waitUntilReadable() {
         CompletableFuture<Void> result = waiters.waitUntilReadable();
         scheduleAdvance();
@@ -108,7 +115,7 @@ public final class ConvergenceService implements Convergence {
     @Override
     public void onMetadataChanged() {
         purgeRules.onMetadataChanged();
-        if (table.update(sealer.getDurableSeal(), store::restoreKeyspace)) {
+        if (table.update(sealer.getDurableSeal(), store::restoreKeyspace) && !isStopped) {
             // The log must record a range before the first write to it, or a restart could overlook its data.
             context.loop().requireSuccess(store.save(table));
         }
@@ -219,7 +226,9 @@ public final class ConvergenceService implements Convergence {
     }
 
     private void runTick() {
-        context.loop().requireSuccess(sealAndPersist().thenRun(this::finishTick));
+        if (!isStopped) {
+            context.loop().requireSuccess(sealAndPersist().thenRun(this::finishTick));
+        }
     }
 
     private CompletableFuture<Void> sealAndPersist() {
@@ -229,6 +238,9 @@ public final class ConvergenceService implements Convergence {
     }
 
     private void finishTick() {
+        if (isStopped) {
+            return;
+        }
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
         advance();
@@ -268,7 +280,9 @@ public final class ConvergenceService implements Convergence {
             isAdvanceScheduled = true;
             context.loop().execute(() -> {
                 isAdvanceScheduled = false;
-                advance();
+                if (!isStopped) {
+                    advance();
+                }
             });
         }
     }

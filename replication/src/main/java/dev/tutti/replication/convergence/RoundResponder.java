@@ -18,22 +18,22 @@ final class RoundResponder {
     private final ReplicaTable table;
     private final Sealer sealer;
     private final PurgeRules purgeRules;
-    private final BootHistory bootHistory;
+    private final RollbackDetector rollbacks;
 
     RoundResponder(
             ConvergenceContext context,
             ReplicaTable table,
             Sealer sealer,
             PurgeRules purgeRules,
-            BootHistory bootHistory) {
+            RollbackDetector rollbacks) {
         this.context = context;
         this.table = table;
         this.sealer = sealer;
         this.purgeRules = purgeRules;
-        this.bootHistory = bootHistory;
+        this.rollbacks = rollbacks;
     }
 
-    /** Call this once bootHistory is durable. roundStarter is told of each peer that a round should visit now. */
+    /** Call this once the start is durable. roundStarter is told of each peer that a round should visit now. */
     void start(Consumer<Peer> roundStarter) {
         context.rpc().register(RoundProtocol.ROUND, (sender, request) -> {
             Peer peer = table.getPeer(sender);
@@ -64,7 +64,7 @@ final class RoundResponder {
         byte[] replicas = ReplicaReport.encode(links);
         context.transfer().counters().addSentDigestBytes(replicas.length + (long) Long.BYTES * groupSums.length);
 
-        Witness position = bootHistory.createWitness(context.storage().getDurablePosition());
+        Witness position = rollbacks.getDurablePosition();
         var disk = peer == null
                 ? new DiskEvidence(position, null, false, null)
                 : new DiskEvidence(position, peer.witness, peer.hasCheckedDisk, peer.firstSeenBootId);

@@ -1,7 +1,6 @@
 package dev.tutti.replication.convergence;
 
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.replication.convergence.RangeReplica.Phase;
 import dev.tutti.replication.convergence.RoundProtocol.DiskEvidence;
 import dev.tutti.replication.convergence.RoundProtocol.RoundRequest;
 import dev.tutti.replication.convergence.RoundProtocol.RoundResponse;
@@ -28,7 +27,7 @@ final class RoundRunner {
     private final ReplicaTable table;
     private final StateStore store;
     private final Sealer sealer;
-    private final BootHistory bootHistory;
+    private final RollbackDetector rollbacks;
     private final ProgressWaiters waiters;
     private final Runnable progressListener;
     private long roundCount;
@@ -38,7 +37,7 @@ final class RoundRunner {
             ReplicaTable table,
             StateStore store,
             Sealer sealer,
-            BootHistory bootHistory,
+            RollbackDetector rollbacks,
             ProgressWaiters waiters,
             Runnable progressListener) {
         this.waiters = waiters;
@@ -46,7 +45,7 @@ final class RoundRunner {
         this.table = table;
         this.store = store;
         this.sealer = sealer;
-        this.bootHistory = bootHistory;
+        this.rollbacks = rollbacks;
         this.progressListener = progressListener;
     }
 
@@ -111,7 +110,7 @@ final class RoundRunner {
         peer.idleTickCount = 0;
         var request = new RoundRequest(
                 sealer.getDurableSeal(),
-                bootHistory.createWitness(context.storage().getDurablePosition()),
+                rollbacks.getDurablePosition(),
                 peer.needsReturnRound,
                 waiters.isRepairRequested());
         return context.rpc()
@@ -177,18 +176,8 @@ final class RoundRunner {
     /** Completes once a rollback that the peer's witness proves is durably recorded. */
     private CompletableFuture<Void> checkDisk(Peer peer, DiskEvidence disk) {
         Long firstSeenBootId = disk.firstSeenBootId();
-        peer.hasOutlastedRestart = firstSeenBootId != null
-                && firstSeenBootId != bootHistory.createWitness(0).bootId();
+        peer.hasOutlastedRestart = firstSeenBootId != null && firstSeenBootId != rollbacks.getBootId();
         Witness witness = disk.witness();
-        // A rebuild needs every peer, so if all shared ranges are in one, it began after the witnessed start.
-        if (witness == null
-                || bootHistory.contains(witness)
-                || peer.links.stream().allMatch(link -> link.replica.phase == Phase.REBUILDING)) {
-            return CompletableFuture.completedFuture(null);
-        }
-        table.startRebuild(
-                replica -> replica.phase != Phase.REBUILDING,
-                "the disk was rolled back: it lacks a log position that " + peer.endpoint + " witnessed");
-        return store.save(table);
+        return witness == null ? CompletableFuture.completedFuture(null) : rollbacks.checkWitness(peer, witness);
     }
 }

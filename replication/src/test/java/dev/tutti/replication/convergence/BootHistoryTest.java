@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class BootHistoryTest {
@@ -21,6 +22,18 @@ class BootHistoryTest {
         BootHistory restored = firstBoot.startBoot(33, 500).startBoot(44, 10_000);
 
         assertThat(restored.contains(lostBoot)).isFalse();
+    }
+
+    @Test
+    void acceptsEveryLostBootAfterRollbackButDetectsNextOne() {
+        BootHistory earlierLost = firstBoot.startBoot(22, 500);
+        BootHistory laterLost = earlierLost.startBoot(33, 600);
+        BootHistory rebuilt = firstBoot.startBoot(44, 100).restartAfterRollback(earlierLost.createWitness(600));
+        BootHistory restoredAgain = rebuilt.startBoot(55, 200);
+
+        assertThat(List.of(firstBoot, earlierLost, laterLost))
+                .allMatch(lost -> restoredAgain.contains(lost.createWitness(700)));
+        assertThat(restoredAgain.contains(rebuilt.createWitness(201))).isFalse();
     }
 
     @Test

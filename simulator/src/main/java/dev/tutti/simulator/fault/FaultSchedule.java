@@ -48,7 +48,7 @@ public final class FaultSchedule {
         enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
         var selective = new SelectiveNetworkFaults(cluster, timer);
         enableSome(selective::dropTraffic, selective::dropTraffic, selective::delayTraffic, selective::delayTraffic);
-        enableSome(faults::killNode, faults::cutNodePower, faults::cutPowerDuringDiskTask);
+        enableSome(faults::killNode, faults::stopNodeGracefully, faults::cutNodePower, faults::cutPowerDuringDiskTask);
         enableSome(faults::cutRackPower, faults::cutAllPower);
         enableSome(faults::slowDisk, faults::fillDisk, faults::failSync, faults::skewClock);
         enableSome(operator::flushNode, operator::repairNode, operator::changeGracePeriod);

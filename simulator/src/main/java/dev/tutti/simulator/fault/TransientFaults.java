@@ -1,10 +1,12 @@
 package dev.tutti.simulator.fault;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.simulation.NetworkConditions;
 import dev.tutti.core.simulation.SimulatedClock;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.replication.DataNode;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
@@ -88,6 +90,21 @@ final class TransientFaults {
 
     void killNode() {
         injectAtRunningNode("killing", node -> node.getMachine().killProcess());
+    }
+
+    /** Stops a node as the server does at a signal. Its loops outlive its storage for a while. */
+    void stopNodeGracefully() {
+        cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> {
+            LOGGER.info("stopping {}", node);
+            SimulatedProcess process = node.getProcess();
+            node.getDataNode().getCluster().setLocalStatus(NodeStatus.DOWN);
+            var _ = node.call(DataNode::close);
+            timer.runLater(() -> {
+                if (process.equals(node.getProcess())) {
+                    node.getMachine().killProcess();
+                }
+            });
+        });
     }
 
     void cutNodePower() {

@@ -2,6 +2,7 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Futures;
@@ -86,6 +87,16 @@ class ReadinessTest {
         third.start();
         scenario.converge();
         scenario.requireAllCopies(key, 1);
+    }
+
+    @Test
+    void keepsRunningWithoutFailureAfterStorageIsClosed() {
+        scenario.simulation.await(first.call(DataNode::close));
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(2)));
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(first.isRunning()).isTrue();
     }
 
     @Test
