@@ -3,6 +3,7 @@ package dev.tutti.cluster;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
+import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
@@ -107,6 +108,7 @@ public final class ClusterMember implements ClusterService {
     private CompletableFuture<ClusterService> startProtocols() {
         AdmissionService.register(context, proposer);
         Activator.start(context, proposer, board);
+        DepartureCompleter.start(context, proposer);
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
@@ -136,18 +138,13 @@ public final class ClusterMember implements ClusterService {
             maintenance.scheduleCheck();
         } else if (metadata.isNodeRemoved(localNode.id()) && hasLeftVoluntarily()) {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
-            // If only this node knows the epoch, restarted acceptors would wait for its vote forever.
-            context.loop()
-                    .requireSuccess(context.loop()
-                            .delay(context.toNanos(DEPARTURE_DELAY_INTERVALS))
-                            .thenCompose(_ -> broadcaster.waitUntilAnyMemberAdopts(metadata.getEpoch()))
-                            .thenRun(() -> termination.complete(null)));
+            context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
         } else {
             termination.completeExceptionally(Bootstrap.createExclusion(metadata));
         }
     }
 
-    /** A node without ranges leaves in the epoch that decommissions it, and so is never seen as LEAVING. */
+    /** A node without ranges may leave in the epoch that decommissions it, and is then never seen as LEAVING. */
     private boolean hasLeftVoluntarily() {
         List<MetadataChange> requests =
                 List.of(new RingChange.Decommission(localNode.id()), new RingChange.CancelMove(localNode.id()));

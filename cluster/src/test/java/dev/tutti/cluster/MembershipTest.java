@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -156,6 +158,55 @@ class MembershipTest {
                         cluster.get(0).getMetadata(), cluster.get(0).getId()));
 
         assertThat(cluster.waitForFailure(leaver.getService().getTermination())).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void completesDecommissionOfAcceptorThatAloneKnowsItAndRestarts(int nodeCount) {
+        TestCluster cluster = TestCluster.start(nodeCount);
+        Node leaver = cluster.get(0);
+        int leaverId = leaver.getId();
+        long epoch = leaver.getMetadata().getEpoch();
+        List<Node> others = cluster.select(node -> !node.equals(leaver));
+        var _ = leaver.getService().propose(new RingChange.Decommission(leaverId));
+        cluster.simulation.runUntil(() -> leaver.getMetadata().getEpoch() > epoch);
+        cluster.nodes.forEach(node -> node.machine.losePower());
+
+        leaver.start();
+        cluster.runForSeconds(120);
+        others.forEach(Node::start);
+
+        assertThat(cluster.waitForFailure(leaver.getService().getTermination())).isNull();
+        leaver.machine.losePower();
+        assertThat(cluster.get(1).propose(createKeyspace("music", 1)).isNodeRemoved(leaverId))
+                .isTrue();
+    }
+
+    /** The delays pause the seed before it gets the request, and in each step between that and the decision. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 5, 20, 50, 90})
+    void doesNotReadmitDecommissionedJoinerWhoseRequestWaitedAtPausedSeed(int pauseDelayMillis) {
+        TestCluster cluster = TestCluster.start(3);
+        Node pausedSeed = cluster.get(0);
+        Node joiner = cluster.addNode("rack0").start(List.of(pausedSeed.getAddress()), null);
+        cluster.simulation.getNetwork().setDropFilter(message -> {
+            if (message.getRpcMethod().equals("cluster.admit")) {
+                cluster.simulation.getNetwork().setDropFilter(_ -> false);
+                cluster.simulation.schedule(pauseDelayMillis * 1_000_000L, pausedSeed.process::pause);
+            }
+            return false;
+        });
+        cluster.runForSeconds(1);
+        joiner.machine.killProcess();
+        joiner.start(List.of(cluster.get(1).getAddress()), null);
+        cluster.get(1).propose(new RingChange.Decommission(joiner.getId()));
+        assertThat(cluster.waitForFailure(joiner.getService().getTermination())).isNull();
+        joiner.machine.killProcess();
+
+        pausedSeed.process.resume();
+        cluster.runForSeconds(30);
+
+        assertThat(pausedSeed.getMetadata().getNodes()).hasSize(3);
     }
 
     @Test

@@ -42,7 +42,7 @@ final class AdmissionProtocol {
     static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT =
             new RpcMethod<>("cluster.admit", AdmissionRequest.class, AdmissionResponse.class);
 
-    /** Asks whether the process at an address has this disk id. */
+    /** Asks whether the process at an address has this disk id, and still waits for its admission. */
     static final RpcMethod<Long, Boolean> CONFIRM_DISK =
             new RpcMethod<>("cluster.confirmDisk", Long.class, Boolean.class);
 

@@ -53,14 +53,37 @@ public final class AdmissionService {
             return refuse("this data directory is no longer a member's; empty it to join as a new node");
         }
         if (request.replacedAddress() == null) {
-            return propose(waitForBatch(), new RingChange.Join(request.candidate()));
+            return proposeJoin(request.candidate());
         }
         NodeInfo replaced = metadata.getNodeByAddress(request.replacedAddress());
         if (replaced == null) {
             return refuseUnknownAddress(request.replacedAddress());
         }
-        return propose(
-                confirmCandidate(request.candidate()), new RingChange.Replace(replaced.diskId(), request.candidate()));
+        var replacement = new RingChange.Replace(replaced.diskId(), request.candidate());
+        return createResponse(confirmCandidate(request.candidate()).thenCompose(_ -> proposer.propose(replacement)));
+    }
+
+    private CompletableFuture<AdmissionResponse> proposeJoin(Candidate candidate) {
+        int firstNodeId = context.getMetadata().getSnapshot().topology().nextNodeId();
+        return createResponse(confirmCandidate(candidate)
+                .thenCompose(_ -> waitForBatch())
+                .thenCompose(_ -> proposer.propose(
+                        new RingChange.Join(candidate), base -> requireNoDeparture(base, firstNodeId))));
+    }
+
+    /**
+     * Another seed may have admitted the candidate since it confirmed its request. If that member has departed too, the
+     * join would admit a disk that has no process, and the metadata keeps no disk ids of former members to tell.
+     */
+    private static void requireNoDeparture(ClusterMetadata base, int firstNodeId) {
+        for (int nodeId = firstNodeId; nodeId < base.getSnapshot().topology().nextNodeId(); nodeId++) {
+            NodeInfo node = base.getNode(nodeId);
+            if (node == null || node.isReplacement()) {
+                throw new ChangeFailedException(
+                        ChangeFailedException.Reason.UNAVAILABLE,
+                        "nodeId=" + nodeId + " has joined and departed while the request waited");
+            }
+        }
     }
 
     /** This seed's metadata may be stale, so the refusal is final only once an empty change has been decided. */
@@ -84,7 +107,7 @@ public final class AdmissionService {
         return batchDelay;
     }
 
-    /** Keeps the delayed request of a process that has since been replaced from evicting its successor. */
+    /** Rejects the delayed request of a process that has since been admitted, and may have left or been replaced. */
     private CompletableFuture<Void> confirmCandidate(Candidate candidate) {
         return context.rpc()
                 .call(
@@ -94,13 +117,13 @@ public final class AdmissionService {
                         context.toNanos(CONFIRMATION_TIMEOUT_INTERVALS))
                 .thenCompose(isConfirmed -> isConfirmed
                         ? CompletableFuture.completedFuture(null)
-                        : MemberContext.refuse("another process has address=" + candidate.address()));
+                        : MemberContext.refuse(
+                                "diskId=" + candidate.diskId() + " no longer waits at address=" + candidate.address()));
     }
 
-    private CompletableFuture<AdmissionResponse> propose(CompletableFuture<Void> precondition, RingChange change) {
-        return precondition
-                .thenCompose(_ -> proposer.propose(change))
-                .handle((_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
+    private CompletableFuture<AdmissionResponse> createResponse(CompletableFuture<ClusterMetadata> proposal) {
+        return proposal.handle(
+                (_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
     }
 
     private AdmissionResponse createAdmission() {

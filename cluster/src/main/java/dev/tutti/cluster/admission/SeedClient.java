@@ -65,7 +65,7 @@ final class SeedClient {
         rpc.register(
                 AdmissionProtocol.CONFIRM_DISK,
                 (_, diskId) -> CompletableFuture.completedFuture(
-                        diskId == request.candidate().diskId()));
+                        !result.isDone() && diskId == request.candidate().diskId()));
         askSeed(0, true);
         return result;
     }

@@ -96,9 +96,20 @@ final class RingReconciler {
                         }
                     }
                 });
-        draft.nodes.values().removeIf(node -> node.state().isDeparting() && !memberIds.get(node.id()));
+        draft.nodes
+                .values()
+                .removeIf(node -> node.state().isDeparting() && !memberIds.get(node.id()) && !isLeavingAcceptor(node));
         draft.nodes.replaceAll((nodeId, node) ->
                 node.state() == NodeState.JOINING && !pendingIds.get(nodeId) ? node.withState(NodeState.NORMAL) : node);
+    }
+
+    /**
+     * An acceptor of this epoch may be the only node that knows it, or its vote may be needed to find it. It therefore
+     * stays until the next epoch, which is decided without it.
+     */
+    private boolean isLeavingAcceptor(NodeInfo node) {
+        return node.state() == NodeState.LEAVING
+                && draft.base.topology().acceptorIds().contains(node.id());
     }
 
     private static List<NodeInfo> filterPlaceable(Collection<NodeInfo> nodes) {

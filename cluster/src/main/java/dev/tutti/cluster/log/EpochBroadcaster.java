@@ -27,7 +27,6 @@ public final class EpochBroadcaster {
     private static final double SUBTREE_TIMEOUT_SHARE = 0.7;
 
     private static final double MAJORITY_TIMEOUT_INTERVALS = 10;
-    private static final double HANDOVER_TIMEOUT_INTERVALS = 60;
 
     record Announcement(UUID clusterId, long epoch, List<Integer> subtreeIds, long timeoutNanos)
             implements MemberContext.Request {}
@@ -78,17 +77,6 @@ public final class EpochBroadcaster {
                     }
                     return context.loop().delay(context.intervalNanos()).thenApply(_ -> true);
                 }));
-    }
-
-    /** Repeats the broadcast until one member confirms the epoch, or until a timeout. */
-    public CompletableFuture<Void> waitUntilAnyMemberAdopts(long epoch) {
-        long deadlineNanos = context.getNowNanos() + context.toNanos(HANDOVER_TIMEOUT_INTERVALS);
-        return Futures.repeatWhile(
-                context.loop(),
-                () -> broadcast(epoch)
-                        .thenCompose(nodeIds -> nodeIds.isEmpty() && context.getNowNanos() - deadlineNanos < 0
-                                ? context.loop().delay(context.intervalNanos()).thenApply(_ -> true)
-                                : CompletableFuture.completedFuture(false)));
     }
 
     private boolean coversMajorities(int keyspaceId, Set<Integer> adopterIds) {

@@ -13,6 +13,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +29,16 @@ final class ProposalQueue {
 
     private static final class Proposal {
         final MetadataChange change;
+        final Consumer<ClusterMetadata> precondition;
         final long deadlineNanos;
         final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
         /** Depends on the changes before it in the entry, so it is reported only if that entry is decided. */
         @Nullable
         ChangeFailedException rejection;
 
-        Proposal(MetadataChange change, long deadlineNanos) {
+        Proposal(MetadataChange change, Consumer<ClusterMetadata> precondition, long deadlineNanos) {
             this.change = change;
+            this.precondition = precondition;
             this.deadlineNanos = deadlineNanos;
         }
     }
@@ -49,12 +52,12 @@ final class ProposalQueue {
         this.context = context;
     }
 
-    CompletableFuture<ClusterMetadata> add(MetadataChange change) {
+    CompletableFuture<ClusterMetadata> add(MetadataChange change, Consumer<ClusterMetadata> precondition) {
         if (waiting.size() >= MAX_WAITING_COUNT) {
             return CompletableFuture.failedFuture(new ChangeFailedException(
                     Reason.UNAVAILABLE, "maxWaitingCount=" + MAX_WAITING_COUNT + " metadata changes are waiting"));
         }
-        var proposal = new Proposal(change, context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS));
+        var proposal = new Proposal(change, precondition, context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS));
         waiting.add(proposal);
         return proposal.result;
     }
@@ -94,6 +97,7 @@ final class ProposalQueue {
         var changes = new ArrayList<MetadataChange>();
         for (Proposal proposal : offered) {
             try {
+                proposal.precondition.accept(base);
                 editor.applyChange(proposal.change);
                 proposal.rejection = null;
                 changes.add(proposal.change);

@@ -13,6 +13,7 @@ import dev.tutti.core.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,12 @@ public final class Proposer {
 
     /** Returns published metadata that contains the change, or fails with {@link ChangeFailedException}. */
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change) {
-        CompletableFuture<ClusterMetadata> result = queue.add(change);
+        return propose(change, _ -> {});
+    }
+
+    /** @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException} */
+    public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
+        CompletableFuture<ClusterMetadata> result = queue.add(change, precondition);
         if (!isRunning) {
             isRunning = true;
             context.loop().execute(this::startRound);
