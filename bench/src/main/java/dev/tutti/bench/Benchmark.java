@@ -26,7 +26,7 @@ public record Benchmark(
      */
     public Report run(Scenario scenario, Progress progress) throws InterruptedException {
         var run = new BenchRun(cluster, windowDuration, connection.requestTimeout(), progress);
-        try (SessionPool pool = SessionPool.connect(connection)) {
+        try (SessionPool pool = SessionPool.connect(connection, workload.ringSlice())) {
             List<RowStore> stores = CqlRowStore.createStores(pool, ZoltWorkload.TABLES, workload);
             return execute(run, scenario, workload, stores, (table, gracePeriod) -> {
                 List<RowStore> tableStores = CqlRowStore.createStores(pool, List.of(table), workload);

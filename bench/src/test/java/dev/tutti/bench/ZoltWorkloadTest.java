@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
+import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.workload.WorkloadSettings;
 import dev.tutti.bench.workload.ZoltWorkload;
 import java.util.List;
@@ -45,6 +46,7 @@ class ZoltWorkloadTest {
                 24,
                 DefaultConsistencyLevel.QUORUM,
                 0,
+                RingSlice.WHOLE_RING,
                 true,
                 WorkloadSettings.ReadBack.ALL);
         var store = new InMemoryStore();

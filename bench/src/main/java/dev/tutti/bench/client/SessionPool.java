@@ -6,6 +6,9 @@ import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.metadata.schema.KeyspaceMetadata;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,8 +22,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -46,12 +52,37 @@ public final class SessionPool implements AutoCloseable {
 
     /** Connects and creates the keyspace if it is missing. */
     public static SessionPool connect(ConnectionSettings settings) {
+        return connect(settings, settings.sessionCount(), _ -> true);
+    }
+
+    /** Like {@link #connect(ConnectionSettings)}, but only to the nodes that replicate {@code slice} now. */
+    public static SessionPool connect(ConnectionSettings settings, RingSlice slice) {
+        if (slice.count() == 1) {
+            return connect(settings);
+        }
+        if (!settings.tokenAware()) {
+            throw new IllegalArgumentException("ringSliceCount=" + slice.count() + " needs token-aware routing");
+        }
+        Set<UUID> replicaIds;
+        try (SessionPool discovery = connect(
+                settings,
+                1,
+                node -> settings.contactPoints().contains(node.getEndPoint().resolve()))) {
+            replicaIds = discovery.findReplicaIds(slice);
+        }
+        return connect(
+                settings,
+                settings.sessionCount(),
+                node -> node.getHostId() == null || replicaIds.contains(node.getHostId()));
+    }
+
+    private static SessionPool connect(ConnectionSettings settings, int sessionCount, Predicate<Node> isCoordinator) {
         var pool = new SessionPool(settings);
         try {
-            pool.sessions.add(pool.openSession());
+            pool.sessions.add(pool.openSession(isCoordinator));
             pool.createKeyspace();
-            while (pool.sessions.size() < settings.sessionCount()) {
-                pool.sessions.add(pool.openSession());
+            while (pool.sessions.size() < sessionCount) {
+                pool.sessions.add(pool.openSession(isCoordinator));
             }
             return pool;
         } catch (RuntimeException e) {
@@ -81,7 +112,9 @@ public final class SessionPool implements AutoCloseable {
      */
     public void createTable(String table, String definition, String options) {
         if (!settings.createsSchema()) {
-            waitForTable(table);
+            waitForSchema(
+                    "table " + qualifyTable(table),
+                    keyspace -> keyspace.getTable(table).isPresent());
             return;
         }
         var allOptions = new ArrayList<>(List.of(options, settings.tableOptions()));
@@ -118,25 +151,33 @@ public final class SessionPool implements AutoCloseable {
         }
     }
 
-    private void waitForTable(String table) {
+    private Set<UUID> findReplicaIds(RingSlice slice) {
+        waitForSchema("keyspace " + settings.keyspace(), _ -> true);
+        return slice.findReplicaIds(
+                sessions.getFirst().getMetadata().getTokenMap().orElseThrow(), settings.keyspace());
+    }
+
+    private void waitForSchema(String objectName, Predicate<KeyspaceMetadata> isCreated) {
         long deadlineNanos = System.nanoTime() + SCHEMA_TIMEOUT.toNanos();
         CqlSession session = sessions.getFirst();
         while (session.getMetadata()
                         .getKeyspace(settings.keyspace())
-                        .flatMap(keyspace -> keyspace.getTable(table))
+                        .filter(isCreated)
                         .isEmpty()
                 || !session.checkSchemaAgreement()) {
             if (System.nanoTime() - deadlineNanos > 0) {
-                throw new IllegalStateException("table %s was not created within %d s"
-                        .formatted(qualifyTable(table), SCHEMA_TIMEOUT.toSeconds()));
+                throw new IllegalStateException(
+                        "%s was not created within %d s".formatted(objectName, SCHEMA_TIMEOUT.toSeconds()));
             }
             LockSupport.parkNanos(SCHEMA_POLL_INTERVAL.toNanos());
         }
     }
 
-    private CqlSession openSession() {
-        CqlSessionBuilder builder =
-                CqlSession.builder().addContactPoints(settings.contactPoints()).withConfigLoader(createDriverConfig());
+    private CqlSession openSession(Predicate<Node> isCoordinator) {
+        CqlSessionBuilder builder = CqlSession.builder()
+                .addContactPoints(settings.contactPoints())
+                .withConfigLoader(createDriverConfig())
+                .withNodeDistanceEvaluator((node, _) -> isCoordinator.test(node) ? null : NodeDistance.IGNORED);
         ConnectionSettings.Credentials credentials = settings.credentials();
         if (credentials != null) {
             builder = builder.withAuthCredentials(credentials.username(), credentials.password());

@@ -1,6 +1,7 @@
 package dev.tutti.bench.command;
 
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.workload.WorkloadSettings;
 import java.util.Locale;
 import picocli.CommandLine.ITypeConverter;
@@ -41,6 +42,13 @@ final class WorkloadOptions {
             description = "Processes with different indexes use disjoint listeners; 0 creates the schema.")
     int generatorIndex;
 
+    @Option(
+            names = "--ring-slices",
+            paramLabel = "N",
+            description = "Keep the keys in one of N parts of the token ring, chosen by --generator-index,"
+                    + " and connect only to its replicas.")
+    int ringSliceCount = 1;
+
     @Option(names = "--no-preload", description = "Use the rows that an earlier run with the same seed and sizes left.")
     boolean skipsPreload;
 
@@ -68,6 +76,7 @@ final class WorkloadOptions {
                 maxValueBytes,
                 consistency,
                 generatorIndex,
+                new RingSlice(generatorIndex % Math.max(1, ringSliceCount), ringSliceCount),
                 !skipsPreload,
                 readBack);
     }

@@ -1,6 +1,7 @@
 package dev.tutti.bench.workload;
 
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import dev.tutti.bench.client.RingSlice;
 
 /**
  * The parameters of the {@code zolt} workload.
@@ -13,6 +14,7 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
  * @param maxPartitionRows 0 for 20 rows; otherwise likes and playlists have a long-tailed size up to this
  * @param maxValueBytes notes have a long-tailed size from {@link #MIN_VALUE_BYTES} up to this
  * @param generatorIndex generator processes with different indexes use disjoint listeners
+ * @param ringSlice the part of the token ring that holds this generator's partitions
  * @param preload false starts from whatever an earlier run with the same seed and sizes left
  */
 public record WorkloadSettings(
@@ -25,11 +27,14 @@ public record WorkloadSettings(
         int maxValueBytes,
         DefaultConsistencyLevel consistency,
         int generatorIndex,
+        RingSlice ringSlice,
         boolean preload,
         ReadBack readBack) {
     public static final int MIN_VALUE_BYTES = 24;
     public static final int MAX_VALUE_BYTES = 1 << 20;
     public static final int MAX_GENERATOR_INDEX = 4095;
+
+    private static final int SEED_SHIFT = 44;
 
     /** The rows that are read and checked at the end of a run. */
     public enum ReadBack {
@@ -60,13 +65,21 @@ public record WorkloadSettings(
                 MIN_VALUE_BYTES,
                 DefaultConsistencyLevel.QUORUM,
                 0,
+                RingSlice.WHOLE_RING,
                 true,
                 ReadBack.ALL);
     }
 
-    /** Returns the partition key of {@code index}: 20 bits of seed, 12 of generator index and 32 of index. */
+    /**
+     * Returns the partition key of {@code index}: 20 bits of seed, 12 of generator index and 32 of index. The seed's
+     * bits are incremented until the key lies in {@code ringSlice}.
+     */
     public long computePartitionKey(long index) {
-        return (seed << 44) + ((long) generatorIndex << 32) + index;
+        long key = (seed << SEED_SHIFT) + ((long) generatorIndex << Integer.SIZE) + index;
+        while (!ringSlice.containsKey(key)) {
+            key += 1L << SEED_SHIFT;
+        }
+        return key;
     }
 
     private static void checkRange(String name, Number value, int minimum, int maximum) {
