@@ -20,6 +20,7 @@ import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,7 +36,6 @@ import java.util.function.Supplier;
  * later and out of order, and ends reads and listings early.
  */
 final class InMemoryDataService implements DataService {
-    private static final long MAX_DELAY_NANOS = 100_000;
 
     private final EventLoop loop;
     private final ClusterService cluster;
@@ -45,6 +45,7 @@ final class InMemoryDataService implements DataService {
     private final List<Mutation> mutations = new ArrayList<>();
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private long lastTimestamp;
+    private long maxDelayNanos = 100_000;
 
     InMemoryDataService(EventLoop loop, ClusterService cluster) {
         this.loop = loop;
@@ -54,6 +55,10 @@ final class InMemoryDataService implements DataService {
     /** Sets which partitions' reads and writes fail, and how. */
     void setFailures(Function<PartitionKey, Optional<RequestFailure>> newFailures) {
         failures = newFailures;
+    }
+
+    void setMaxDelay(Duration maxDelay) {
+        maxDelayNanos = maxDelay.toNanos();
     }
 
     /** Returns every mutation that was applied. */
@@ -148,7 +153,7 @@ final class InMemoryDataService implements DataService {
         if (loop.getRandom().nextBoolean()) {
             task.run();
         } else {
-            loop.schedule(loop.getRandom().nextLong(MAX_DELAY_NANOS), task);
+            loop.schedule(loop.getRandom().nextLong(maxDelayNanos), task);
         }
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.request.Query;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -62,6 +63,23 @@ class PagingTest {
         client.run("DELETE FROM t WHERE k = 1 AND c < 9998");
 
         assertThat(client.select("SELECT c FROM t WHERE k = 1 LIMIT 1")).containsExactly("9998");
+    }
+
+    @Test
+    void endsSlowPagesEarlyButNeverWithoutRows() {
+        for (int key = 0; key < 40; key++) {
+            insertRows(key, key % 10 == 0 ? 2 : 1, "");
+        }
+        node.data.setMaxDelay(Duration.ofSeconds(1));
+
+        List<List<String>> pages = client.selectPages(
+                "SELECT k FROM t WHERE k IN (%s) AND c = 1"
+                        .formatted(
+                                IntStream.range(0, 40).mapToObj(String::valueOf).collect(Collectors.joining(","))),
+                100);
+
+        assertThat(pages.stream().flatMap(List::stream)).containsExactly("0", "10", "20", "30");
+        assertThat(pages.subList(0, pages.size() - 1)).isNotEmpty().noneMatch(List::isEmpty);
     }
 
     @Test

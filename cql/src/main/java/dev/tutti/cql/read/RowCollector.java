@@ -45,6 +45,11 @@ abstract sealed class RowCollector {
         return 0;
     }
 
+    /** Returns whether the response has a row and later pages may follow. */
+    boolean mayEndPage() {
+        return false;
+    }
+
     abstract void respond(byte @Nullable [] pagingState);
 
     /** Takes the shard's buffer only once rows arrive, so that requests that finish in one task all share it. */
@@ -96,6 +101,11 @@ abstract sealed class RowCollector {
         @Override
         int getCapacity() {
             return capacity;
+        }
+
+        @Override
+        boolean mayEndPage() {
+            return rowCount > 0 && getRowCountForLaterPages() > 0;
         }
 
         @Override

@@ -220,8 +220,9 @@ final class SelectExecution {
         }
     }
 
+    /** A page without rows is never overdue: the Java driver and older Python drivers take it for the end of the result. */
     private boolean isPageOverdue() {
-        return collector.getRowCountForLaterPages() > 0
+        return collector.mayEndPage()
                 && request.getShard().getLoop().getClock().getMonotonicNanos() - request.getStartNanos()
                         > MAX_PAGE_NANOS;
     }
