@@ -14,13 +14,12 @@ import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferCounters;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Wires one shard's anti-entropy together and drives it. Each tick seals, persists and starts the rounds that are due;
- * each finished round or transfer advances whatever waited for it. See docs/convergence.md.
+ * Wires one shard's anti-entropy together and drives it. Each tick sweeps, seals, persists and starts the rounds that are due;
+ * each finished round or transfer requests a sweep for whatever waited for it. See docs/convergence.md.
  */
 public final class ConvergenceService implements Convergence {
     private final ConvergenceContext context;
@@ -32,6 +31,7 @@ public final class ConvergenceService implements Convergence {
     private final FillProgress fillProgress = new FillProgress();
     private final RoundRunner rounds;
     private final PullScheduler pulls;
+    private final ReplicaSweeper sweeper;
     private final PartitionRepairer partitionRepairer;
     private final Discarder discarder;
     private final ReadinessTracker readiness;
@@ -40,8 +40,7 @@ public final class ConvergenceService implements Convergence {
 
     private boolean isStarted;
     private boolean isStopped;
-    private boolean isAdvanceScheduled;
-    private boolean isCaughtUp = true;
+
     private long lastAdmittedStamp;
 
     /** @param metadataView returns the epoch that the shard's request path uses */
@@ -65,12 +64,13 @@ public final class ConvergenceService implements Convergence {
         purgeRules = new PurgeRules(context, table, sealState.timestampFloors());
         sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
         waiters = new ProgressWaiters(context, table);
-        rounds = new RoundRunner(context, table, store, sealer, rollbacks, waiters, this::scheduleAdvance);
-        pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::scheduleAdvance);
-        discarder = new Discarder(context, table, store, sealer, this::scheduleAdvance);
+        rounds = new RoundRunner(context, table, store, sealer, rollbacks, waiters, this::handleRoundEnd);
+        pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::requestProgress);
+        discarder = new Discarder(context, table, store, sealer, this::requestProgress);
         partitionRepairer = new PartitionRepairer(context, table, discarder);
         readiness = new ReadinessTracker(context, table, store);
         auditor = new Auditor(context, table);
+        sweeper = new ReplicaSweeper(context, table, sealer, discarder, pulls, readiness, waiters);
 
         table.update(sealer.getDurableSeal(), store::restoreKeyspace);
         store.restoreWitnesses(table);
@@ -89,7 +89,7 @@ public final class ConvergenceService implements Convergence {
                 .recordStart()
                 .thenCompose(_ -> {
                     new RoundResponder(context, table, sealer, purgeRules, rollbacks).start(this::requestRound);
-                    new PullResponder(context, table, sealer, purgeRules, this::scheduleAdvance).start();
+                    new PullResponder(context, table, sealer, purgeRules).start();
                     partitionRepairer.start();
                     return rounds.runAllRounds();
                 })
@@ -97,18 +97,20 @@ public final class ConvergenceService implements Convergence {
                 .thenRun(() -> {
                     isStarted = true;
                     finishTick();
+                    requestProgress();
                 });
     }
 
     @Override
     public void stop() {
         isStopped = true;
+        sweeper.stop();
     }
 
     @Override
     public CompletableFuture<Void> waitUntilReadable() {
         CompletableFuture<Void> result = waiters.waitUntilReadable();
-        scheduleAdvance();
+        requestProgress();
         return result;
     }
 
@@ -120,7 +122,7 @@ public final class ConvergenceService implements Convergence {
             context.loop().requireSuccess(store.save(table));
         }
         readiness.onMetadataChanged();
-        scheduleAdvance();
+        requestProgress();
     }
 
     @Override
@@ -136,8 +138,7 @@ public final class ConvergenceService implements Convergence {
     @Override
     public void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
-        RangeReplica replica = keyspace == null ? null : keyspace.getReplica(range);
-        if (keyspace == null || replica == null) {
+        if (keyspace == null || (!keyspace.isKnownSettled(range) && keyspace.getReplica(range) == null)) {
             return;
         }
         keyspace.sums.add(keyspace.getSlot(range), stamp, hash);
@@ -154,18 +155,27 @@ public final class ConvergenceService implements Convergence {
 
     @Override
     public boolean canAdmitWrites(int keyspaceId, int range) {
+        if (isKnownSettled(keyspaceId, range)) {
+            return true;
+        }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica != null && replica.step != Step.DISCARD;
     }
 
     @Override
     public boolean canAcknowledgeWrites(int keyspaceId, int range) {
+        if (isKnownSettled(keyspaceId, range)) {
+            return true;
+        }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return isStarted && replica != null && replica.phase != Phase.REBUILDING;
     }
 
     @Override
     public ReadReadiness getReadReadiness(int keyspaceId, int range) {
+        if (isKnownSettled(keyspaceId, range)) {
+            return ReadReadiness.READY;
+        }
         RangeReplica replica = table.getReplica(keyspaceId, range);
         return replica == null ? ReadReadiness.NOT_READY : replica.getReadReadiness();
     }
@@ -177,8 +187,8 @@ public final class ConvergenceService implements Convergence {
 
     @Override
     public long getRangeWatermark(int keyspaceId, int range) {
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica == null ? NO_WATERMARK : replica.durableWatermark;
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace == null ? NO_WATERMARK : keyspace.getDurableWatermark(range);
     }
 
     @Override
@@ -189,7 +199,7 @@ public final class ConvergenceService implements Convergence {
     @Override
     public CompletableFuture<Void> repairNow(boolean isFull) {
         CompletableFuture<Void> repaired = waiters.waitUntilRepaired();
-        scheduleAdvance();
+        requestProgress();
         return isFull ? repaired.thenCompose(_ -> auditor.auditAll()) : repaired;
     }
 
@@ -200,7 +210,7 @@ public final class ConvergenceService implements Convergence {
 
     @Override
     public boolean isCaughtUp() {
-        return isCaughtUp;
+        return !sweeper.getFindings().hasBacklog;
     }
 
     @Override
@@ -217,23 +227,29 @@ public final class ConvergenceService implements Convergence {
                 readiness.getRebuiltRangeCount(),
                 auditor.getAuditedRangeCount(),
                 auditor.getLostRowCount());
-        return new StatusReporter(context, table, sealer, fillProgress).createStatus(isCaughtUp, counters);
+        return new StatusReporter(context, table, fillProgress).createStatus(sweeper.getFindings(), counters);
+    }
+
+    /** Only sweeps set the flag, and none runs before the start has completed. */
+    private boolean isKnownSettled(int keyspaceId, int range) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace != null && keyspace.isKnownSettled(range);
     }
 
     private void requestRound(Peer peer) {
         peer.isRoundRequested = true;
-        scheduleAdvance();
+        scheduleRequestedRounds();
     }
 
     private void runTick() {
-        if (!isStopped) {
-            context.loop().requireSuccess(sealAndPersist().thenRun(this::finishTick));
-        }
+        context.loop()
+                .requireSuccess(sweeper.requestSweep()
+                        .thenCompose(_ -> isStopped ? CompletableFuture.completedFuture(null) : sealAndPersist())
+                        .thenRun(this::finishTick));
     }
 
     private CompletableFuture<Void> sealAndPersist() {
         rounds.updateSealClock();
-        table.getReplicas().forEach(replica -> replica.advanceWatermarks(sealer.getDurableSeal()));
         return CompletableFuture.allOf(sealer.advance(), store.save(table));
     }
 
@@ -243,7 +259,7 @@ public final class ConvergenceService implements Convergence {
         }
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
-        advance();
+        waiters.completeWaiters();
         readiness.reportFills();
         fillProgress.update(table, context.getNowNanos());
         if (context.settings().isEnabled()) {
@@ -251,50 +267,32 @@ public final class ConvergenceService implements Convergence {
         }
     }
 
-    private boolean isRepairRequested() {
-        return waiters.isRepairRequested()
-                || table.getPeers().stream().anyMatch(peer -> peer.isReachable && peer.isRepairing);
-    }
-
     private Pace choosePace() {
-        long lagStamp = sealer.getLagStamp();
-        boolean isWaiting = isRepairRequested() || readiness.hasFillTasks();
-        isCaughtUp = true;
-        for (RangeReplica replica : table.getReplicas()) {
-            boolean isLagging = replica.durableWatermark < lagStamp;
-            if (isLagging || !replica.isSettled()) {
-                int reachableCount = replica.countReachablePeers();
-                isWaiting |= reachableCount == replica.links.size() || !replica.isSettled();
-                isCaughtUp &= reachableCount == 0 || !replica.lagsBehindAllPeers(lagStamp);
-            }
-        }
-        if (isWaiting) {
+        if (waiters.isRepairAwaitedAnywhere() || readiness.hasFillTasks() || sweeper.getFindings().needsUrgentRounds) {
             return Pace.URGENT;
         }
-        return lastAdmittedStamp >= lagStamp ? Pace.ACTIVE : Pace.IDLE;
+        return lastAdmittedStamp >= sealer.getLagStamp() ? Pace.ACTIVE : Pace.IDLE;
     }
 
-    /** Coalesces the reactions to the events of one batch. */
-    private void scheduleAdvance() {
-        if (isStarted && !isAdvanceScheduled) {
-            isAdvanceScheduled = true;
-            context.loop().execute(() -> {
-                isAdvanceScheduled = false;
-                if (!isStopped) {
-                    advance();
-                }
-            });
+    /** While no replica waits for anything, the next tick's sweep is soon enough. */
+    private void handleRoundEnd() {
+        if (sweeper.getFindings().hasPendingWork) {
+            requestProgress();
+        } else {
+            scheduleRequestedRounds();
         }
     }
 
-    private void advance() {
-        rounds.startRequestedRounds();
-        List<RangeReplica> pending = table.getReplicas().stream()
-                .filter(RangeReplica::hasPendingWork)
-                .toList();
-        discarder.startDiscards(pending);
-        pulls.startPulls(pending, context.settings().isEnabled() || isRepairRequested());
-        readiness.promoteReplicas(pending);
-        waiters.completeWaiters();
+    private void requestProgress() {
+        scheduleRequestedRounds();
+        if (isStarted) {
+            var _ = sweeper.requestSweep();
+        }
+    }
+
+    private void scheduleRequestedRounds() {
+        if (isStarted && !isStopped) {
+            context.loop().execute(rounds::startRequestedRounds);
+        }
     }
 }

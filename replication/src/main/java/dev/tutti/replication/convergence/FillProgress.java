@@ -25,7 +25,8 @@ final class FillProgress {
     void update(ReplicaTable table, long nowNanos) {
         progressByKeyspaceId.keySet().removeIf(keyspaceId -> table.getKeyspace(keyspaceId) == null);
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            if (keyspace.getReplicas().stream().allMatch(replica -> replica.phase == Phase.WHOLE)) {
+            if (keyspace.isKnownAllSettled()
+                    || keyspace.getReplicas().stream().allMatch(replica -> replica.phase == Phase.WHOLE)) {
                 progressByKeyspaceId.remove(keyspace.keyspaceId);
                 continue;
             }

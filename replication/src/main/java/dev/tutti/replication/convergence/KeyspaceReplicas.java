@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -20,12 +21,20 @@ final class KeyspaceReplicas {
     private final int shardCount;
     private final @Nullable RangeReplica[] replicasByRange;
     private final Map<Integer, RunningImports> importsByRange = new HashMap<>();
+
+    // Requests read these two instead of the replicas, which are too large to stay in the processor's cache.
+    /** A subset of the ranges whose replicas are settled. */
+    private final BitSet settledRanges = new BitSet();
+    /** A copy of each replica's durableWatermark, by range. */
+    private final long[] durableWatermarks;
+
     private List<RangeReplica> replicas = List.of();
 
     KeyspaceReplicas(int keyspaceId, int rangeCount, int shardCount, long bucketMicros, long seal) {
         this.keyspaceId = keyspaceId;
         this.shardCount = shardCount;
         replicasByRange = new RangeReplica[rangeCount];
+        durableWatermarks = new long[rangeCount];
         sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, seal);
     }
 
@@ -50,7 +59,36 @@ final class KeyspaceReplicas {
 
     void setReplicas(List<RangeReplica> newReplicas) {
         replicas.forEach(replica -> replicasByRange[replica.range] = null);
+        Arrays.fill(durableWatermarks, Convergence.NO_WATERMARK);
+        settledRanges.clear();
         replicas = new ArrayList<>(newReplicas);
-        replicas.forEach(replica -> replicasByRange[replica.range] = replica);
+        for (RangeReplica replica : replicas) {
+            replicasByRange[replica.range] = replica;
+            cacheDurableWatermark(replica);
+        }
+    }
+
+    /** Call this whenever a replica stops being settled, and at any time after it has become so. */
+    void cacheSettled(RangeReplica replica) {
+        settledRanges.set(replica.range, replica.isSettled() && replica.equals(replicasByRange[replica.range]));
+    }
+
+    boolean isKnownSettled(int range) {
+        return settledRanges.get(range);
+    }
+
+    boolean isKnownAllSettled() {
+        return settledRanges.cardinality() == replicas.size();
+    }
+
+    /** Call this whenever a replica's durableWatermark changes. */
+    void cacheDurableWatermark(RangeReplica replica) {
+        if (replica.equals(replicasByRange[replica.range])) {
+            durableWatermarks[replica.range] = replica.durableWatermark;
+        }
+    }
+
+    long getDurableWatermark(int range) {
+        return durableWatermarks[range];
     }
 }

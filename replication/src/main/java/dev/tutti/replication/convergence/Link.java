@@ -28,8 +28,8 @@ final class Link {
     long importToken;
 
     int runningThirdPartyImportCount;
-    /** Whether the peer has completed a pull from this replica since it was last unreachable. */
-    boolean hasServedPull;
+    /** Whether the peer has reported a recent completeStamp since it was last unreachable. */
+    boolean hasPeerCaughtUp;
 
     int reportedFlags;
     long reportedCompleteStamp = Convergence.NO_WATERMARK;

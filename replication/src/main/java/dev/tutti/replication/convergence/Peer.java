@@ -1,7 +1,9 @@
 package dev.tutti.replication.convergence;
 
 import dev.tutti.core.runtime.Endpoint;
+import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,8 @@ final class Peer {
     /** When isReachable last changed. */
     long reachabilityChangeNanos;
 
+    /** When a link last got hasPeerCaughtUp, or isReachable last changed. */
+    long catchUpProgressNanos;
     /** The ticks since the last round began. */
     int idleTickCount;
     /** Whether the next round must ask for one in return, so that the peer witnesses this start. */
@@ -59,8 +63,30 @@ final class Peer {
         this.nodeId = nodeId;
         this.diskId = diskId;
         reachabilityChangeNanos = nowNanos;
-
+        catchUpProgressNanos = nowNanos;
         nextPullNanos = nowNanos;
+    }
+
+    /** Returns a view of the links from firstReplicaId up to endReplicaId, which is exclusive or {@link RoundProtocol#NO_REPLICA_ID}. */
+    List<Link> getLinks(long firstReplicaId, long endReplicaId) {
+        int endIndex = endReplicaId == RoundProtocol.NO_REPLICA_ID ? links.size() : findLink(endReplicaId);
+        return links.subList(findLink(firstReplicaId), endIndex);
+    }
+
+    private int findLink(long replicaId) {
+        List<Long> replicaIds = new AbstractList<>() {
+            @Override
+            public Long get(int index) {
+                return links.get(index).replica.getId();
+            }
+
+            @Override
+            public int size() {
+                return links.size();
+            }
+        };
+        int index = Collections.binarySearch(replicaIds, replicaId);
+        return index >= 0 ? index : -index - 1;
     }
 
     /** Raises the witness if position belongs to the same start of the peer, and returns whether it does. */
@@ -76,8 +102,9 @@ final class Peer {
         if (isReachable != newIsReachable) {
             isReachable = newIsReachable;
             reachabilityChangeNanos = nowNanos;
+            catchUpProgressNanos = nowNanos;
             if (!isReachable) {
-                links.forEach(link -> link.hasServedPull = false);
+                links.forEach(link -> link.hasPeerCaughtUp = false);
             }
         }
     }

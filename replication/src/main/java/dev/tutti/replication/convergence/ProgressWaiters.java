@@ -26,6 +26,11 @@ final class ProgressWaiters {
         return !repairWaiters.isEmpty();
     }
 
+    /** Returns whether an operator waits for the watermarks of this shard or of a peer. */
+    boolean isRepairAwaitedAnywhere() {
+        return isRepairRequested() || table.getPeers().stream().anyMatch(peer -> peer.isReachable && peer.isRepairing);
+    }
+
     /** See {@link Convergence#repairNow}. */
     CompletableFuture<Void> waitUntilRepaired() {
         return addWaiter(repairWaiters);

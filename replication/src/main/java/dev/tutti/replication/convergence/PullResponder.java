@@ -34,19 +34,13 @@ final class PullResponder {
     private final Sealer sealer;
     private final PurgeRules purgeRules;
     private final TransferSource transferSource;
-    private final Runnable progressListener;
 
-    PullResponder(
-            ConvergenceContext context,
-            ReplicaTable table,
-            Sealer sealer,
-            PurgeRules purgeRules,
-            Runnable progressListener) {
+    PullResponder(ConvergenceContext context, ReplicaTable table, Sealer sealer, PurgeRules purgeRules) {
         this.context = context;
         this.table = table;
         this.sealer = sealer;
         this.purgeRules = purgeRules;
-        this.progressListener = progressListener;
+
         transferSource = new TransferSource(context.transfer());
     }
 
@@ -148,16 +142,7 @@ final class PullResponder {
         }
 
         private CompletableFuture<PullResponse> openSession() {
-            return transferSource
-                    .open(scope, this::isValid, this::recordCompletion)
-                    .thenApply(session -> respond(session, null));
-        }
-
-        private void recordCompletion() {
-            if (coversKeyspace(scope)) {
-                links.forEach(link -> link.hasServedPull = true);
-                progressListener.run();
-            }
+            return transferSource.open(scope, this::isValid).thenApply(session -> respond(session, null));
         }
 
         private CompletableFuture<PullResponse> readPartition(PartitionKey key) {
@@ -179,6 +164,8 @@ final class PullResponder {
                     throw new TransferException("the range changed while " + key + " was read");
                 }
                 return result.boundary() == null
+                                && result.rows().length
+                                        <= context.settings().transfer().maxMessageBytes()
                         ? CompletableFuture.completedFuture(respond(null, selectRecentRows(key, result.rows())))
                         : openSession();
             });

@@ -20,21 +20,19 @@ import org.slf4j.LoggerFactory;
 final class PullScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PullScheduler.class);
     private static final int MAX_PULLS_PER_LANE = 2;
-    private static final int MAX_BATCH_RANGE_COUNT = 1024;
+
     private static final int MAX_BATCH_GROWTH = 4;
     /** Batches are sized to hold about this many rows, which bounds the work that a failure wastes. */
-    private static final long TARGET_BATCH_ROW_COUNT = 200_000;
+    private static final long TARGET_BATCH_ROW_COUNT = 1_000_000;
 
     private enum LaneKind {
-        RECENT(Purpose.REPAIR, 256),
-        BACKLOG(Purpose.REPAIR, 16),
-        SNAPSHOT(Purpose.FILL, 1);
+        RECENT(256),
+        BACKLOG(16),
+        SNAPSHOT(1);
 
-        private final Purpose purpose;
         private final int initialRangeCount;
 
-        LaneKind(Purpose purpose, int initialRangeCount) {
-            this.purpose = purpose;
+        LaneKind(int initialRangeCount) {
             this.initialRangeCount = initialRangeCount;
         }
     }
@@ -79,7 +77,7 @@ final class PullScheduler {
     }
 
     /**
-     * @param replicas the candidates, ascending by id
+     * @param replicas the candidates in one slice of a sweep, ascending by id
      * @param includesSettled whether to also pull into ranges that are ready and not moving
      */
     void startPulls(List<RangeReplica> replicas, boolean includesSettled) {
@@ -163,12 +161,12 @@ final class PullScheduler {
 
     /**
      * A replica that was away lets its peers pull first, while it has few recent rows. They are then complete past the
-     * outage, so pulling from one of them completes this replica too, and no other pair scans the backlog.
+     * outage, so pulling from one of them completes this replica too, and no other pair scans the backlog. It waits for as long as they make progress.
      */
     private boolean isAwaitingPeerPulls(RangeReplica replica, long nowNanos) {
         for (Link link : replica.links) {
-            long waitedNanos = nowNanos - link.peer.reachabilityChangeNanos;
-            if (!link.hasServedPull && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
+            long waitedNanos = nowNanos - link.peer.catchUpProgressNanos;
+            if (!link.hasPeerCaughtUp && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
                 return true;
             }
         }
@@ -177,8 +175,7 @@ final class PullScheduler {
 
     private void startPull(LaneKind kind, Lane lane, List<Link> links) {
         Peer peer = links.getFirst().peer;
-        boolean isUrgent = links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica));
-        var pull = Pull.ofRanges(context, links, isUrgent ? Purpose.RECOVERY : kind.purpose, sealer.getDurableSeal());
+        var pull = Pull.ofRanges(context, links, choosePurpose(kind, links), sealer.getDurableSeal());
         var localTotals = new Long[links.size()];
         lane.runningPulls.add(pull);
         peer.runningPullCount++;
@@ -210,6 +207,16 @@ final class PullScheduler {
                     return failure == null;
                 });
         context.loop().requireSuccess(completion);
+    }
+
+    private Purpose choosePurpose(LaneKind kind, List<Link> links) {
+        if (links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica))) {
+            return Purpose.RECOVERY;
+        }
+        if (kind == LaneKind.SNAPSHOT) {
+            return Purpose.FILL;
+        }
+        return links.getFirst().replica.lagsBehindAllPeers(sealer.getLagStamp()) ? Purpose.CATCH_UP : Purpose.REPAIR;
     }
 
     /** Also captures the local totals at the source's stamp, which a long transfer would outlast. */
@@ -258,9 +265,9 @@ final class PullScheduler {
         peer.nextPullNanos = context.getNowNanos() + context.settings().getTickNanos();
     }
 
-    private static void resizeBatch(Lane lane, int rangeCount, long rowCount) {
+    private void resizeBatch(Lane lane, int rangeCount, long rowCount) {
         long fittingCount = TARGET_BATCH_ROW_COUNT * rangeCount / Math.max(1, rowCount);
-        int maxCount = Math.min(MAX_BATCH_RANGE_COUNT, MAX_BATCH_GROWTH * lane.batchRangeCount);
+        int maxCount = Math.min(context.settings().transfer().maxRangeCount(), MAX_BATCH_GROWTH * lane.batchRangeCount);
         lane.batchRangeCount = Math.clamp(fittingCount, 1, maxCount);
     }
 }

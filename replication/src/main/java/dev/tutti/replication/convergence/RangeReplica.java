@@ -59,6 +59,7 @@ final class RangeReplica {
     long watermark = NO_WATERMARK;
 
     long durableCompleteStamp = NO_WATERMARK;
+    /** Set it through {@link #raiseDurableWatermark}. */
     long durableWatermark = NO_WATERMARK;
     /** Purging waits until the watermark has passed this stamp; see {@link PurgeRules}. */
     long purgeFenceStamp = NO_WATERMARK;
@@ -138,6 +139,12 @@ final class RangeReplica {
         durableCompleteStamp = NO_WATERMARK;
         confirmation = ReadReadiness.NOT_READY;
         suspicionNanos = nowNanos;
+        keyspace.cacheSettled(this);
+    }
+
+    void raiseDurableWatermark(long stamp) {
+        durableWatermark = Math.max(durableWatermark, stamp);
+        keyspace.cacheDurableWatermark(this);
     }
 
     void releaseDiscardWaiters() {

@@ -52,11 +52,14 @@ final class ReadinessRules {
         if (replica.getReadReadiness() != ReadReadiness.NOT_READY) {
             return false;
         }
-        long readableCount = replica.links.stream()
-                .filter(link -> link.peer.isReachable
-                        && replica.replicaSet.isCurrent(link.peer.nodeId)
-                        && SourceFlags.has(link.reportedFlags, SourceFlags.READABLE))
-                .count();
+        int readableCount = 0;
+        for (Link link : replica.links) {
+            if (link.peer.isReachable
+                    && replica.replicaSet.isCurrent(link.peer.nodeId)
+                    && SourceFlags.has(link.reportedFlags, SourceFlags.READABLE)) {
+                readableCount++;
+            }
+        }
         return readableCount <= replica.replicaSet.current().length / 2;
     }
 

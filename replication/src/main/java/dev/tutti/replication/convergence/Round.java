@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one peer's response to the links that it describes. A link whose totals grew equally on both sides advances
+ * Applies one page of a peer's round to the links that it describes. A link whose totals grew equally on both sides advances
  * without reading any data; any other is left for {@link PullScheduler}. Confined to the shard's event loop.
  */
 final class Round {
@@ -53,13 +53,18 @@ final class Round {
         return overtaken;
     }
 
-    /** Records the peer's state, and compares totals. */
-    CompletableFuture<Void> run() {
-        peer.links.forEach(link -> link.reportedFlags = 0);
+    /** Records the peer's state in the page that starts at firstReplicaId, and compares totals. */
+    CompletableFuture<Void> run(long firstReplicaId, long lagStamp) {
+        peer.getLinks(firstReplicaId, response.nextReplicaId()).forEach(link -> link.reportedFlags = 0);
+        long nowNanos = context.getNowNanos();
         for (int row = 0; row < links.length; row++) {
             Link link = links[row];
             if (link != null) {
                 recordReport(link, row);
+                if (!link.hasPeerCaughtUp && link.reportedCompleteStamp >= lagStamp) {
+                    link.hasPeerCaughtUp = true;
+                    peer.catchUpProgressNanos = nowNanos;
+                }
             }
         }
         var undecidedRows = new ArrayList<Integer>();

@@ -4,14 +4,15 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. */
+/** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. A round has one exchange per page of shared ranges, each valid by itself, so that none holds a loop for long. */
 final class RoundProtocol {
     /**
      * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
      * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a new version
      * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
+     * @param firstReplicaId the start of the page of shared ranges to compare; {@link #NO_REPLICA_ID} for the first
      */
-    record RoundRequest(long seal, Witness position, boolean asksForRound, boolean isRepairing) {}
+    record RoundRequest(long seal, Witness position, boolean asksForRound, boolean isRepairing, long firstReplicaId) {}
 
     /**
      * What two shards know of each other's disks.
@@ -32,11 +33,18 @@ final class RoundProtocol {
 
     /**
      * @param stamp the sealed stamp up to which the sums count writes
-     * @param replicas the shared ranges as a {@link ReplicaReport}
+     * @param replicas the page of shared ranges, as a {@link ReplicaReport}
      * @param groupSums the Merkle level above the ranges: the sum of the totals of each {@link #getGroupSize} of them
+     * @param nextReplicaId the start of the next page, or {@link #NO_REPLICA_ID} after the last
      */
     record RoundResponse(
-            DiskEvidence disk, Times times, long schemaEpoch, long stamp, byte[] replicas, long[] groupSums) {}
+            DiskEvidence disk,
+            Times times,
+            long schemaEpoch,
+            long stamp,
+            byte[] replicas,
+            long[] groupSums,
+            long nextReplicaId) {}
 
     record TotalsRequest(long stamp, long[] replicaIds) {}
 
@@ -68,6 +76,9 @@ final class RoundProtocol {
 
     static final RpcMethod<TotalsRequest, TotalsResponse> GET_TOTALS =
             new RpcMethod<>("round.totals", TotalsRequest.class, TotalsResponse.class);
+
+    /** Below every replica id. */
+    static final long NO_REPLICA_ID = -1;
 
     private static final int MIN_GROUP_SIZE = 16;
 

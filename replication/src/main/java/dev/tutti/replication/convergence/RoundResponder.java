@@ -54,7 +54,13 @@ final class RoundResponder {
 
     private RoundResponse createResponse(Endpoint sender, RoundRequest request) {
         Peer peer = table.getPeer(sender);
-        List<Link> links = peer == null ? List.of() : peer.links;
+        List<Link> remaining =
+                peer == null ? List.of() : peer.getLinks(request.firstReplicaId(), RoundProtocol.NO_REPLICA_ID);
+        List<Link> links = remaining.subList(
+                0, Math.min(remaining.size(), context.settings().transfer().maxRangeCount()));
+        long nextReplicaId = links.size() < remaining.size()
+                ? remaining.get(links.size()).replica.getId()
+                : RoundProtocol.NO_REPLICA_ID;
         long stamp = sealer.chooseCommonStamp(request.seal());
         int groupSize = RoundProtocol.getGroupSize(links.size());
         var groupSums = new long[Math.ceilDiv(links.size(), groupSize)];
@@ -73,7 +79,7 @@ final class RoundResponder {
                 context.sealClock().getEstimateMicros(),
                 sealer.getSeal(),
                 purgeRules.getFenceStamp());
-        return new RoundResponse(disk, times, context.getSchemaEpoch(), stamp, replicas, groupSums);
+        return new RoundResponse(disk, times, context.getSchemaEpoch(), stamp, replicas, groupSums, nextReplicaId);
     }
 
     private TotalsResponse getTotals(Endpoint sender, TotalsRequest request) {

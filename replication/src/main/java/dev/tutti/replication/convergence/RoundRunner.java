@@ -108,11 +108,24 @@ final class RoundRunner {
         peer.isRoundRunning = true;
         peer.isRoundRequested = false;
         peer.idleTickCount = 0;
+        return runPages(peer, RoundProtocol.NO_REPLICA_ID).handle((_, failure) -> {
+            peer.isRoundRunning = false;
+            if (failure != null) {
+                peer.lastFailure = ConvergenceContext.describeTransientFailure(failure);
+                peer.setReachable(false, context.getNowNanos());
+            }
+            progressListener.run();
+            return failure == null;
+        });
+    }
+
+    private CompletableFuture<Void> runPages(Peer peer, long firstReplicaId) {
         var request = new RoundRequest(
                 sealer.getDurableSeal(),
                 rollbacks.getDurablePosition(),
                 peer.needsReturnRound,
-                waiters.isRepairRequested());
+                waiters.isRepairRequested(),
+                firstReplicaId);
         return context.rpc()
                 .call(
                         peer.endpoint,
@@ -121,24 +134,15 @@ final class RoundRunner {
                         context.settings().getRoundTimeoutNanos())
                 .thenCompose(response -> {
                     peer.needsReturnRound &= !request.asksForRound();
-                    return handleResponse(peer, response);
-                })
-                .handle((_, failure) -> {
-                    peer.isRoundRunning = false;
-                    if (failure != null) {
-                        peer.lastFailure = ConvergenceContext.describeTransientFailure(failure);
-                        peer.setReachable(false, context.getNowNanos());
-                    }
-                    progressListener.run();
-                    return failure == null;
+                    return handleResponse(peer, firstReplicaId, response);
                 });
     }
 
-    private CompletableFuture<Void> handleResponse(Peer peer, RoundResponse response) {
+    private CompletableFuture<Void> handleResponse(Peer peer, long firstReplicaId, RoundResponse response) {
         if (peer.links.isEmpty() || !peer.equals(table.getPeer(peer.endpoint))) {
             return CompletableFuture.completedFuture(null);
         }
-        roundCount++;
+        roundCount += firstReplicaId == RoundProtocol.NO_REPLICA_ID ? 1 : 0;
         context.sealClock().adoptPeerEstimate(response.times().estimate());
         peer.wallOriginMicros = response.times().wall() - context.sealClock().getMonotonicMicros();
         peer.reportedSeal = response.times().seal();
@@ -154,13 +158,20 @@ final class RoundRunner {
                 peer.isRoundRequested = true;
             });
         }
+        return comparePage(peer, firstReplicaId, response)
+                .thenCompose(_ -> response.nextReplicaId() == RoundProtocol.NO_REPLICA_ID
+                        ? CompletableFuture.completedFuture(null)
+                        : runPages(peer, response.nextReplicaId()));
+    }
+
+    private CompletableFuture<Void> comparePage(Peer peer, long firstReplicaId, RoundResponse response) {
         var round = new Round(context, table, peer, response);
         Set<RangeReplica> overtaken = round.findOvertakenReplicas();
         if (!overtaken.isEmpty()) {
             table.startRebuild(overtaken::contains, "the watermark of " + peer.endpoint + " is ahead of this disk");
             return store.save(table);
         }
-        return round.run();
+        return round.run(firstReplicaId, sealer.getLagStamp());
     }
 
     private static void recordWitness(Peer peer, DiskEvidence disk) {

@@ -157,7 +157,7 @@ final class StateStore {
                 // A rebuild may have reset completeStamp in the meantime.
                 replica.durableCompleteStamp =
                         Math.min(Math.max(replica.durableCompleteStamp, completeStamps[index]), replica.completeStamp);
-                replica.durableWatermark = Math.max(replica.durableWatermark, watermarks[index]);
+                replica.raiseDurableWatermark(watermarks[index]);
             }
         };
     }
@@ -191,7 +191,7 @@ final class StateStore {
         replica.completeStamp = Column.COMPLETE_STAMP.get(columns, row);
         replica.watermark = Column.WATERMARK.get(columns, row);
         replica.durableCompleteStamp = replica.completeStamp;
-        replica.durableWatermark = replica.watermark;
+        replica.raiseDurableWatermark(replica.watermark);
         replica.mayHoldAtoms = true;
         replica.confirmation = ReadReadiness.NOT_READY;
         replica.rebuildCause = "a rebuild was interrupted by a restart";

@@ -12,8 +12,8 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Describes a shard's convergence state for operators. Confined to the shard's event loop. */
-record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sealer, FillProgress fillProgress) {
-    ConvergenceStatus createStatus(boolean isCaughtUp, Counters counters) {
+record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgress fillProgress) {
+    ConvergenceStatus createStatus(ReplicaSweeper.Findings findings, Counters counters) {
         long wallMicros = context.loop().getClock().getWallMicros();
         long minWatermark = table.getReplicas().stream()
                 .mapToLong(replica -> replica.durableWatermark)
@@ -34,8 +34,8 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sea
                 table.getReplicas().size(),
                 minWatermark,
                 computeLagMillis(minWatermark, wallMicros),
-                isCaughtUp,
-                listLaggingPeers(wallMicros),
+                !findings.hasBacklog,
+                listLaggingPeers(findings.lag, wallMicros),
                 unreadyRanges,
                 moves,
                 counters);
@@ -50,15 +50,10 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sea
         return TimeUnit.MICROSECONDS.toMillis(Math.max(0, wallMicros - Math.max(stamp, firstTableMicros)));
     }
 
-    private List<LaggingPeer> listLaggingPeers(long wallMicros) {
+    private List<LaggingPeer> listLaggingPeers(LagTally lag, long wallMicros) {
         var laggingPeers = new ArrayList<LaggingPeer>();
-        long lagStamp = sealer.getLagStamp();
-        for (Peer peer : table.getPeers()) {
-            var stamps = peer.links.stream()
-                    .filter(link -> link.replica.durableWatermark < lagStamp && isHoldingBack(link, lagStamp))
-                    .mapToLong(link -> link.replica.durableWatermark)
-                    .summaryStatistics();
-            if (stamps.getCount() > 0 && computeLagMillis(stamps.getMin(), wallMicros) > getMinLagMillis()) {
+        lag.getWatermarksByPeer().forEach((peer, stamps) -> {
+            if (computeLagMillis(stamps.getMin(), wallMicros) > getMinLagMillis()) {
                 laggingPeers.add(new LaggingPeer(
                         peer.endpoint.address(),
                         peer.endpoint.shard(),
@@ -66,7 +61,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sea
                         computeLagMillis(stamps.getMin(), wallMicros),
                         peer.lastFailure));
             }
-        }
+        });
         return laggingPeers;
     }
 
@@ -74,15 +69,9 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, Sealer sea
         return TimeUnit.MICROSECONDS.toMillis(context.settings().getLagThresholdMicros());
     }
 
-    /** A peer whose own progress is stalled counts only while this replica's is not, since both wait for a third. */
-    private static boolean isHoldingBack(Link link, long lagStamp) {
-        return link.getProgressStamp() < lagStamp
-                || (link.reportedCompleteStamp < lagStamp && link.replica.completeStamp >= lagStamp);
-    }
-
     private static List<UnreadyRanges> listUnreadyRanges(KeyspaceReplicas keyspace, String keyspaceName) {
         var countsByReason = new TreeMap<String, Integer>();
-        for (RangeReplica replica : keyspace.getReplicas()) {
+        for (RangeReplica replica : keyspace.isKnownAllSettled() ? List.<RangeReplica>of() : keyspace.getReplicas()) {
             if (replica.getReadReadiness() != ReadReadiness.READY) {
                 countsByReason.merge(describeUnreadiness(replica), 1, Integer::sum);
             }

@@ -4,6 +4,8 @@ package dev.tutti.replication.transfer;
 public enum Purpose {
     READ_REPAIR(8),
     REPAIR(8),
+    /** A repair of a replica that was away. */
+    CATCH_UP(8),
     /** A repair or a snapshot without which a range has no read quorum. */
     RECOVERY(8),
     FILL(64),
@@ -18,6 +20,11 @@ public enum Purpose {
     /** Returns whether clients wait for the transfer, so that it bypasses the background scheduler. */
     boolean isUrgent() {
         return this == READ_REPAIR || this == RECOVERY;
+    }
+
+    /** Returns whether the receiver is unlikely to be serving reads of the ranges, whose cached partitions a file evicts. */
+    boolean prefersFiles() {
+        return this == CATCH_UP || this == RECOVERY || this == FILL;
     }
 
     /** A leaf costs 8 bytes, and one that differs costs 8 more for each of its rows. */

@@ -5,7 +5,6 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.data.Mutation;
-import dev.tutti.core.runtime.Transport;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -16,6 +15,7 @@ import net.jpountz.lz4.LZ4Factory;
  * @param checksum the CRC32C of the uncompressed bytes
  */
 public record RowBatch(int rowCount, int sizeBytes, int checksum, byte[] compressed) {
+    private static final int MAX_COMPRESSION_RATIO = 255;
     private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
     /** Returns a batch with the rows of one partition. */
@@ -36,9 +36,13 @@ public record RowBatch(int rowCount, int sizeBytes, int checksum, byte[] compres
                 LZ4.fastCompressor().compress(partitions.array(), 0, sizeBytes));
     }
 
+    RowBatch withCompressed(byte[] newCompressed) {
+        return new RowBatch(rowCount, sizeBytes, checksum, newCompressed);
+    }
+
     /** @throws MalformedDataException if the batch is damaged */
     ByteReader decompress() {
-        if (sizeBytes < 0 || sizeBytes > Transport.MAX_PAYLOAD_BYTES) {
+        if (sizeBytes < 0 || sizeBytes > (long) compressed.length * MAX_COMPRESSION_RATIO) {
             throw new MalformedDataException("row batch has an invalid sizeBytes=" + sizeBytes);
         }
         var partitions = new byte[sizeBytes];

@@ -25,6 +25,7 @@ final class RowImporter implements WriteCallback {
     private final ImportGuard guard;
     private @Nullable Ingest ingest;
     private long ingestBytes;
+    private long receivedBytes;
     private @Nullable Mutation refusedWrite;
     private @Nullable IOException writeFailure;
 
@@ -40,9 +41,8 @@ final class RowImporter implements WriteCallback {
             return CompletableFuture.completedFuture(null);
         }
         context.counters().receivedRowCount += batch.rowCount();
-        if (ingest == null
-                && !endsInsidePartition
-                && batch.sizeBytes() < context.settings().minIngestBytes()) {
+        receivedBytes += batch.sizeBytes();
+        if (ingest == null && !endsInsidePartition && fitsLog(batch)) {
             return writeToLog(batch.decompress());
         }
         Ingest file = ingest != null ? ingest : context.storage().beginIngest(scope.getRangeSet());
@@ -78,6 +78,12 @@ final class RowImporter implements WriteCallback {
     @Override
     public void onFailure(IOException failure) {
         writeFailure = failure;
+    }
+
+    private boolean fitsLog(RowBatch batch) {
+        return batch.sizeBytes() < context.settings().minIngestBytes()
+                || (!scope.purpose().prefersFiles()
+                        && receivedBytes <= context.settings().maxLoggedBytes());
     }
 
     private CompletableFuture<Void> commitFile() {

@@ -13,14 +13,24 @@ final class TransferProtocol {
      */
     record PageRequest(long sessionId, int pageIndex, byte[] differingLeaves, long[] knownHashes) {}
 
-    /** @param next the summary of the following page, or null after the last */
-    record PageResponse(RowBatch rows, @Nullable PageSummary next) {}
+    /**
+     * @param rows the compressed bytes may be only the first part
+     * @param compressedBytes the size of all parts
+     * @param next the summary of the following page, or null after the last
+     */
+    record PageResponse(
+            RowBatch rows, int compressedBytes, @Nullable PageSummary next) {}
 
-    /** @param isComplete whether the receiver has durably applied every page */
-    record CloseRequest(long sessionId, boolean isComplete) {}
+    /** Asks for the part of the last response's compressed rows that starts at offset. */
+    record PartRequest(long sessionId, int pageIndex, int offset) {}
+
+    record CloseRequest(long sessionId) {}
 
     static final RpcMethod<PageRequest, PageResponse> FETCH_PAGE =
             new RpcMethod<>("transfer.page", PageRequest.class, PageResponse.class);
+
+    static final RpcMethod<PartRequest, byte[]> FETCH_PART =
+            new RpcMethod<>("transfer.part", PartRequest.class, byte[].class);
 
     static final RpcMethod<CloseRequest, Boolean> CLOSE =
             new RpcMethod<>("transfer.close", CloseRequest.class, Boolean.class);

@@ -1,10 +1,12 @@
 package dev.tutti.replication.transfer;
 
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
+import dev.tutti.replication.transfer.TransferProtocol.PartRequest;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -68,7 +70,7 @@ public final class TransferReceiver {
                 .thenCompose(_ -> {
                     scanner.close();
                     context.recordScannedBytes(purpose, comparator.getScannedBytes());
-                    var request = new CloseRequest(sessionId, !result.isCompletedExceptionally());
+                    var request = new CloseRequest(sessionId);
                     // If the request is lost, the source ends the session after its timeout.
                     var _ = context.rpc().call(source, TransferProtocol.CLOSE, request, getTimeoutNanos());
                     return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
@@ -120,7 +122,27 @@ public final class TransferReceiver {
     private CompletableFuture<PageResponse> fetchRows(PageRequest request) {
         context.counters().sentDigestBytes +=
                 request.differingLeaves().length + (long) Long.BYTES * request.knownHashes().length;
-        return context.rpc().call(source, TransferProtocol.FETCH_PAGE, request, getTimeoutNanos());
+        return context.rpc()
+                .call(source, TransferProtocol.FETCH_PAGE, request, getTimeoutNanos())
+                .thenCompose(response -> response.rows().compressed().length < response.compressedBytes()
+                        ? fetchRemainingParts(request.pageIndex(), response)
+                        : CompletableFuture.completedFuture(response));
+    }
+
+    private CompletableFuture<PageResponse> fetchRemainingParts(int index, PageResponse first) {
+        var compressed =
+                new ByteWriter(first.compressedBytes()).writeBytes(first.rows().compressed());
+        return Futures.repeatWhile(
+                        context.loop(),
+                        () -> context.rpc()
+                                .call(
+                                        source,
+                                        TransferProtocol.FETCH_PART,
+                                        new PartRequest(sessionId, index, compressed.length()),
+                                        getTimeoutNanos())
+                                .thenApply(part -> compressed.writeBytes(part).length() < first.compressedBytes()))
+                .thenApply(_ -> new PageResponse(
+                        first.rows().withCompressed(compressed.toByteArray()), first.compressedBytes(), first.next()));
     }
 
     /** Returns whether another page follows. */

@@ -3,6 +3,8 @@ package dev.tutti.replication.transfer;
 import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
+import dev.tutti.replication.transfer.TransferProtocol.PartRequest;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class TransferSource {
 
     public void start() {
         context.rpc().register(TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
+        context.rpc().register(TransferProtocol.FETCH_PART, (_, request) -> fetchPart(request));
         context.rpc().register(TransferProtocol.CLOSE, (_, request) -> close(request));
     }
 
@@ -31,16 +34,14 @@ public final class TransferSource {
      * Opens a session over everything that is visible now.
      *
      * @param isValid checked after each page is read; false ends the session with a failure
-     * @param completionListener runs when the receiver reports that it has applied every page
      */
-    public CompletableFuture<OpenedSession> open(
-            TransferScope scope, BooleanSupplier isValid, Runnable completionListener) {
+    public CompletableFuture<OpenedSession> open(TransferScope scope, BooleanSupplier isValid) {
         int maxSessionCount = context.settings().maxSessionCount();
         if (sessions.size() >= maxSessionCount) {
             return CompletableFuture.failedFuture(
                     new TransferException("the source already serves maxSessionCount=" + maxSessionCount));
         }
-        var session = new Session(context.loop().getRandom().nextLong(), scope, isValid, completionListener);
+        var session = new Session(context.loop().getRandom().nextLong(), scope, isValid);
         sessions.put(session.id, session);
         session.scheduleExpiry();
         return session.runSlice(session.page::readNext).thenApply(summary -> {
@@ -53,16 +54,33 @@ public final class TransferSource {
         Session session = sessions.get(request.sessionId());
         return session == null
                 ? CompletableFuture.failedFuture(new TransferException("the session has ended"))
-                : session.fetchPage(request);
+                : session.fetchPage(request)
+                        .thenApply(response -> new PageResponse(
+                                response.rows().withCompressed(copyPart(response, 0)),
+                                response.compressedBytes(),
+                                response.next()));
+    }
+
+    private CompletableFuture<byte[]> fetchPart(PartRequest request) {
+        Session session = sessions.get(request.sessionId());
+        if (session == null || request.pageIndex() != session.nextPageIndex - 1) {
+            return CompletableFuture.failedFuture(
+                    new TransferException("pageIndex=" + request.pageIndex() + " is no longer held"));
+        }
+        session.scheduleExpiry();
+        return session.lastResponse.thenApply(response -> copyPart(response, request.offset()));
+    }
+
+    private byte[] copyPart(PageResponse response, int offset) {
+        byte[] compressed = response.rows().compressed();
+        int length = Math.min(compressed.length - offset, context.settings().maxMessageBytes());
+        return length == compressed.length ? compressed : Arrays.copyOfRange(compressed, offset, offset + length);
     }
 
     private CompletableFuture<Boolean> close(CloseRequest request) {
         Session session = sessions.get(request.sessionId());
         if (session != null) {
             session.close();
-            if (request.isComplete()) {
-                session.completionListener.run();
-            }
         }
         return CompletableFuture.completedFuture(session != null);
     }
@@ -71,18 +89,19 @@ public final class TransferSource {
         private final long id;
         private final Purpose purpose;
         private final BooleanSupplier isValid;
-        private final Runnable completionListener;
+
         private final ScopedScanner scanner;
         private final Page page;
         private CompletableFuture<?> runningSlice = CompletableFuture.completedFuture(null);
         private CompletableFuture<PageResponse> lastResponse = new CompletableFuture<>();
         private int nextPageIndex;
+        private int requestCount;
         private boolean hasNextPage;
 
-        Session(long id, TransferScope scope, BooleanSupplier isValid, Runnable completionListener) {
+        Session(long id, TransferScope scope, BooleanSupplier isValid) {
             this.id = id;
             this.isValid = isValid;
-            this.completionListener = completionListener;
+
             purpose = scope.purpose();
             scanner = new ScopedScanner(context, scope);
             page = new Page(scanner, context.settings().pageBytes(), purpose);
@@ -99,9 +118,11 @@ public final class TransferSource {
             nextPageIndex++;
             scheduleExpiry();
             boolean readsNextPage = hasNextPage;
-            lastResponse = runSlice(() -> new PageResponse(
-                            page.selectRows(BitSet.valueOf(request.differingLeaves()), request.knownHashes()),
-                            readsNextPage ? page.readNext() : null))
+            lastResponse = runSlice(() -> {
+                        RowBatch rows =
+                                page.selectRows(BitSet.valueOf(request.differingLeaves()), request.knownHashes());
+                        return new PageResponse(rows, rows.compressed().length, readsNextPage ? page.readNext() : null);
+                    })
                     .thenApply(this::recordResponse);
             return lastResponse;
         }
@@ -140,9 +161,9 @@ public final class TransferSource {
 
         /** Closes the session unless another request arrives in time. */
         void scheduleExpiry() {
-            int pageIndex = nextPageIndex;
+            int expectedCount = ++requestCount;
             long sessionId = id;
-            context.loop().schedule(2 * context.settings().timeout().toNanos(), () -> expire(sessionId, pageIndex));
+            context.loop().schedule(2 * context.settings().timeout().toNanos(), () -> expire(sessionId, expectedCount));
         }
 
         void close() {
@@ -152,9 +173,9 @@ public final class TransferSource {
         }
     }
 
-    private void expire(long sessionId, int pageIndex) {
+    private void expire(long sessionId, int requestCount) {
         Session session = sessions.get(sessionId);
-        if (session != null && session.nextPageIndex == pageIndex) {
+        if (session != null && session.requestCount == requestCount) {
             session.close();
         }
     }

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -37,7 +38,7 @@ class TransferTest {
     private static final int TABLE_ID = 1;
     private static final int VALUE_BYTES = 100;
     private static final TransferSettings SETTINGS =
-            new TransferSettings(8 << 10, 4 << 10, 64 << 10, 2, Duration.ofSeconds(1));
+            new TransferSettings(8 << 10, 4 << 10, 16 << 10, 64 << 10, 16 << 10, RANGE_COUNT, 2, Duration.ofSeconds(1));
     private static final TransferScope ALL_ATOMS = createScope(0, 0);
 
     private final Simulation simulation = new Simulation(1);
@@ -104,6 +105,30 @@ class TransferTest {
         });
 
         assertThat(hashRows(receiver)).hasSize(2_000);
+    }
+
+    @Test
+    void fetchesRowThatExceedsMessageLimitInParts() {
+        var value = new byte[5 * SETTINGS.maxMessageBytes()];
+        new Random(1).nextBytes(value);
+        write(sender, List.of(createWrite(0, 0, 10, value)));
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(1).isEqualTo(hashRows(sender));
+    }
+
+    @Test
+    void repairsServingReplicaThroughLogUpToLimit() {
+        writePartitions(sender, 2_000, _ -> true);
+        var scope = new TransferScope(
+                Purpose.REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), ALL_ATOMS.minStamps(), null, null);
+
+        simulation.await(pull(scope, () -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+        assertThat(receiver.storage().getStatistics().writeCount())
+                .isBetween(1L, (long) SETTINGS.maxLoggedBytes() / VALUE_BYTES);
     }
 
     @Test
@@ -177,7 +202,7 @@ class TransferTest {
     }
 
     private CompletableFuture<TransferSource.OpenedSession> openSession(TransferScope scope) {
-        return Futures.callOn(sender.loop(), () -> source.open(scope, () -> true, () -> {}));
+        return Futures.callOn(sender.loop(), () -> source.open(scope, () -> true));
     }
 
     private CompletableFuture<Void> pull(TransferScope scope, ImportGuard guard) {
@@ -207,13 +232,17 @@ class TransferTest {
     }
 
     private static TransferScope createScope(long... minStamps) {
-        return new TransferScope(Purpose.REPAIR, List.of(TABLE_ID), new int[] {0, 1}, minStamps, null, null);
+        return new TransferScope(Purpose.CATCH_UP, List.of(TABLE_ID), new int[] {0, 1}, minStamps, null, null);
     }
 
     private static Mutation createWrite(int partition, int row, long stamp) {
+        return createWrite(partition, row, stamp, new byte[VALUE_BYTES]);
+    }
+
+    private static Mutation createWrite(int partition, int row, long stamp, byte[] value) {
         var writer = new RowListWriter();
         writer.beginRow(RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()));
-        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, stamp, Atoms.NO_EXPIRY, new byte[VALUE_BYTES], 0, VALUE_BYTES);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, stamp, Atoms.NO_EXPIRY, value, 0, value.length);
         writer.endRow();
         var key = PartitionKey.of(TABLE_ID, new ByteWriter().writeInt(partition).toByteArray());
         var mutation = new Mutation(key, writer.output().toByteArray());

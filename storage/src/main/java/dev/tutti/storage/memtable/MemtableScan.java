@@ -77,9 +77,11 @@ final class MemtableScan implements PartitionIterator {
         selection.getRanges().stream().forEach(range -> {
             PartitionTable table = memtable.getTable(range);
             if (table != null) {
-                table.forEachTableId(tableId -> rangesByTable
-                        .computeIfAbsent(tableId, _ -> new BitSet())
-                        .set(range));
+                table.forEachTableId(
+                        selection,
+                        tableId -> rangesByTable
+                                .computeIfAbsent(tableId, _ -> new BitSet())
+                                .set(range));
             }
         });
         rangesByTable.keySet().removeIf(tableId -> !selection.includesTable(tableId));

@@ -96,10 +96,10 @@ final class PartitionTable {
         return copy;
     }
 
-    /** Passes the table id of every partition, without touching the partitions. */
-    void forEachTableId(IntConsumer action) {
+    /** Passes the table id of every partition that may have a selected stamp, without touching the partitions. */
+    void forEachTableId(KeySelection selection, IntConsumer action) {
         for (int slot = 0; slot < partitions.length(); slot++) {
-            if (partitions.getAcquire(slot) != null) {
+            if (isSelected(slot, selection)) {
                 action.accept(getTableId(slot));
             }
         }
@@ -108,12 +108,15 @@ final class PartitionTable {
     /** Passes the partitions of a table that may have a selected stamp, without touching the others. */
     void forEachPartition(int tableId, KeySelection selection, Consumer<MemtablePartition> action) {
         for (int slot = 0; slot < partitions.length(); slot++) {
-            if (partitions.getAcquire(slot) != null
-                    && getTableId(slot) == tableId
-                    && selection.includesStamp(slotWords[2 * slot + 1])) {
+            if (isSelected(slot, selection) && getTableId(slot) == tableId) {
                 action.accept(getPartition(slot));
             }
         }
+    }
+
+    /** The stamp is tested first, since most scans are of recent writes and it saves loading the reference. */
+    private boolean isSelected(int slot, KeySelection selection) {
+        return selection.includesStamp(slotWords[2 * slot + 1]) && partitions.getAcquire(slot) != null;
     }
 
     private int getTableId(int slot) {
