@@ -20,5 +20,5 @@ public record CqlSettings(
         int maxPageBytes,
         long statementCacheBytes) {
     public static final CqlSettings DEFAULTS =
-            new CqlSettings(9042, 16 << 20, 64 << 10, 32_768, 128L << 20, 4 << 20, 32L << 20);
+            new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 128L << 20, 4 << 20, 32L << 20);
 }

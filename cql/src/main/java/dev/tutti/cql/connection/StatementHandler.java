@@ -64,8 +64,11 @@ final class StatementHandler {
     /** Answers the request, now or later, whatever its body holds. */
     void handle(int flags, int streamId, int opcode, ByteReader body) {
         var request = new Request(session, streamId);
+        if (!request.tryAdmit()) {
+            return;
+        }
         try {
-            request.admit(body.remaining());
+            request.reserveBytes(body.remaining());
             if ((flags & Frame.TRACING_FLAG) != 0) {
                 request.addWarning("Tutti does not support tracing");
             }

@@ -24,6 +24,7 @@ public final class Request {
     private static final Logger LOGGER = LoggerFactory.getLogger(Request.class);
     private static final long MICROS_PER_SECOND = 1_000_000;
     private static final long NOT_READ = Long.MIN_VALUE;
+    private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
 
     private final Session session;
     private final Shard shard;
@@ -47,14 +48,18 @@ public final class Request {
         session.addInFlightCount(1);
     }
 
-    /** Throws Overloaded if the shard has too many requests in flight, or no room for byteCount more bytes. */
-    public void admit(int byteCount) {
-        int maxCount = shard.getSettings().maxInFlightRequestsPerShard();
-        if (shard.getInFlightCount() > maxCount) {
-            throw new CqlException(
-                    ErrorCode.OVERLOADED, "The shard has its limit of " + maxCount + " requests in flight");
+    /**
+     * Answers Overloaded and returns false if the shard has too many requests in flight. This must cost far less than
+     * serving one. A connection that has carried no read or write, such as a driver's control connection, is exempt
+     * while it has few of its own.
+     */
+    public boolean tryAdmit() {
+        boolean isExempt = !session.hasAccessedData() && session.getInFlightCount() <= MAX_EXEMPT_REQUEST_COUNT;
+        if (isExempt || shard.tryAdmit(startNanos)) {
+            return true;
         }
-        reserveBytes(byteCount);
+        respondWithError(new CqlException(ErrorCode.OVERLOADED, "Too many requests in flight; nothing was executed"));
+        return false;
     }
 
     /** Charges byteCount to the shard's budget until the request is answered, or throws Overloaded. */
@@ -166,9 +171,13 @@ public final class Request {
     public void fail(Throwable failure) {
         CqlException error = toError(Futures.unwrap(failure));
         if (!isCompleted) {
-            error.writeBody(session.getResponses().beginFrame(streamId, Frame.ERROR, List.of()));
-            finish(error.getCode());
+            respondWithError(error);
         }
+    }
+
+    private void respondWithError(CqlException error) {
+        error.writeBody(session.getResponses().beginFrame(streamId, Frame.ERROR, List.of()));
+        finish(error.getCode());
     }
 
     private CqlException toError(Throwable failure) {

@@ -32,6 +32,7 @@ public final class Shard {
     private final CqlSettings settings;
     private final RequestObserver observer;
     private final ByteBudget budget;
+    private final AdmissionControl admission;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final RowView rowView = new RowView();
     private final RowListWriter rowWriter = new RowListWriter();
@@ -55,6 +56,8 @@ public final class Shard {
         this.settings = settings;
         this.observer = observer;
         budget = new ByteBudget(settings.maxInFlightBytesPerShard());
+        admission = new AdmissionControl(
+                settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
     }
 
     public EventLoop getLoop() {
@@ -99,8 +102,16 @@ public final class Shard {
         inFlightCount.setOpaque(inFlightCount.getPlain() + delta);
     }
 
+    boolean tryAdmit(long nowNanos) {
+        return admission.tryAdmit(inFlightCount.getPlain(), nowNanos);
+    }
+
     void recordRequest(RequestKind kind, @Nullable ErrorCode error, long startNanos, String description) {
-        observer.recordRequest(index, kind, error, loop.getClock().getMonotonicNanos() - startNanos, description);
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        if (error == null && kind != RequestKind.OTHER) {
+            admission.recordSuccess(nowNanos - startNanos, nowNanos);
+        }
+        observer.recordRequest(index, kind, error, nowNanos - startNanos, description);
     }
 
     /** Returns an empty buffer. Handing it to {@link #recycleBuffer} afterwards is optional. */

@@ -14,5 +14,5 @@ import java.time.Duration;
 public record RequestSettings(
         Duration timeout, Duration minHedgeDelay, int maxInFlightCount, long maxInFlightBytes, long maxHintBytes) {
     public static final RequestSettings DEFAULT =
-            new RequestSettings(Duration.ofSeconds(2), Duration.ofNanos(1_500_000), 8192, 64 << 20, 16 << 20);
+            new RequestSettings(Duration.ofSeconds(2), Duration.ofNanos(1_500_000), 16_384, 64 << 20, 16 << 20);
 }

@@ -1,15 +1,19 @@
 package dev.tutti.replication.scheduler;
 
-/** Follows the median of a stream of durations, by a small fixed step toward each sample. Not thread-safe. */
+/** Follows the median of a stream of durations, by a small step toward each sample. Not thread-safe. */
 public final class RunningMedian {
-    private final long stepNanos;
+    /** The step grows with the estimate, which can thus double within a thousand samples. */
+    private static final int STEP_DIVISOR = 1024;
+
+    private final long minStepNanos;
     private long estimateNanos;
 
-    public RunningMedian(long stepNanos) {
-        this.stepNanos = stepNanos;
+    public RunningMedian(long minStepNanos) {
+        this.minStepNanos = minStepNanos;
     }
 
     public void add(long sampleNanos) {
+        long stepNanos = Math.max(minStepNanos, estimateNanos / STEP_DIVISOR);
         estimateNanos += sampleNanos > estimateNanos ? stepNanos : -stepNanos;
     }
 
