@@ -6,10 +6,14 @@ import dev.tutti.core.bytes.Bytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * Assigns a band of slots, firstSlot to slotLimit, in every preference list, so that the nodes appear equally often
  * below slotLimit. Occupants stay unless the rack rule or the balance requires a move. Lower slots never change.
+ *
+ * <p>Where it can, a range gets only one new replica. The two that stay then form both quorums of the move, so no request
+ * waits for a node that has just started and is busy with its fills.
  */
 final class BandBalancer {
     /** Fewer chunks mean fewer peers and tokens; more spread a dead node's load and its rebuild over more peers. */
@@ -25,6 +29,8 @@ final class BandBalancer {
     private final int[] loads;
     /** Per donor, the node to which it last gave a position. */
     private final int[] lastReceivers;
+    /** Per range, the bit mask of the slots that have a new occupant. */
+    private final int[] changedSlotMasks;
     /** Per node, its positions in the band. Those that it gained come last, because passing them on moves no data. */
     private final List<List<Position>> positions = new ArrayList<>();
 
@@ -35,6 +41,7 @@ final class BandBalancer {
         this.slotLimit = slotLimit;
         fairLoad = Math.ceilDiv(lists.length * slotLimit, nodeCount);
         loads = new int[nodeCount];
+        changedSlotMasks = new int[lists.length];
         lastReceivers = new int[nodeCount];
         Arrays.fill(lastReceivers, VACANT);
         for (int node = 0; node < nodeCount; node++) {
@@ -61,6 +68,7 @@ final class BandBalancer {
                     assign(new Position(range, slot), list[slot]);
                 } else {
                     list[slot] = VACANT;
+                    changedSlotMasks[range] |= 1 << slot;
                 }
             }
         }
@@ -100,7 +108,8 @@ final class BandBalancer {
         for (int level = statistics.getMax(); level >= statistics.getMin() + 2; level--) {
             for (int donor = 0; donor < loads.length; donor++) {
                 if (loads[donor] == level && !isStuck[donor]) {
-                    isStuck[donor] = !donateToLastReceiver(donor) && !donateToLeastLoaded(donor);
+                    isStuck[donor] =
+                            !donatePosition(donor, this::isOnlyChangeOfRange) && !donatePosition(donor, _ -> true);
                     hasMoved |= !isStuck[donor];
                 }
             }
@@ -108,17 +117,29 @@ final class BandBalancer {
         return hasMoved;
     }
 
+    private boolean isOnlyChangeOfRange(Position position) {
+        return (changedSlotMasks[position.range()] & ~(1 << position.slot())) == 0;
+    }
+
+    private boolean donatePosition(int donor, Predicate<Position> isEligible) {
+        return donateToLastReceiver(donor, isEligible) || donateToLeastLoaded(donor, isEligible);
+    }
+
     /** Keeps a donor's ranges together, so that their receiver gains few new peers. */
-    private boolean donateToLastReceiver(int donor) {
+    private boolean donateToLastReceiver(int donor, Predicate<Position> isEligible) {
         int receiver = lastReceivers[donor];
         List<Position> owned = positions.get(donor);
-        if (receiver == VACANT || owned.isEmpty() || loads[receiver] + 2 > Math.min(fairLoad, loads[donor])) {
+        int index = owned.size() - 1;
+        while (index >= 0 && !isEligible.test(owned.get(index))) {
+            index--;
+        }
+        if (receiver == VACANT || index < 0 || loads[receiver] + 2 > Math.min(fairLoad, loads[donor])) {
             return false;
         }
-        Position position = owned.getLast();
+        Position position = owned.get(index);
         boolean canPlace = rule.canPlace(lists[position.range()], slotLimit, position.slot(), receiver);
         if (canPlace) {
-            transfer(donor, owned.size() - 1, receiver);
+            transfer(donor, index, receiver);
         }
         return canPlace;
     }
@@ -126,10 +147,12 @@ final class BandBalancer {
     private void transfer(int donor, int positionIndex, int receiver) {
         loads[donor]--;
         lastReceivers[donor] = receiver;
-        assign(positions.get(donor).remove(positionIndex), receiver);
+        Position position = positions.get(donor).remove(positionIndex);
+        changedSlotMasks[position.range()] |= 1 << position.slot();
+        assign(position, receiver);
     }
 
-    private boolean donateToLeastLoaded(int donor) {
+    private boolean donateToLeastLoaded(int donor, Predicate<Position> isEligible) {
         List<Position> owned = positions.get(donor);
         int bestIndex = -1;
         int bestReceiver = VACANT;
@@ -138,7 +161,7 @@ final class BandBalancer {
         int[] previousList = {};
         for (int index = owned.size() - 1; index >= 0 && maxReceiverLoad >= minLoad; index--) {
             Position position = owned.get(index);
-            if (!Arrays.equals(previousList, lists[position.range()])) {
+            if (isEligible.test(position) && !Arrays.equals(previousList, lists[position.range()])) {
                 previousList = lists[position.range()];
                 int receiver = findLeastLoaded(position, maxReceiverLoad, donor);
                 if (receiver != VACANT) {

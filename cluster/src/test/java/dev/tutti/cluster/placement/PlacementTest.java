@@ -62,6 +62,11 @@ class PlacementTest {
                 IntStream.range(0, addedCount)
                         .mapToObj(index -> createCandidate(nodeCount + 1 + index, index % rackCount))
                         .toArray(RingChange.Candidate[]::new));
+        if (addedCount <= nodeCount / 5) {
+            assertThat(growing.countRanges(replicas -> replicas.members().length > 4))
+                    .as("ranges with more than one new replica")
+                    .isZero();
+        }
         ClusterMetadata grown = completeMoves(growing);
         assertBalanced("grown", grown, tolerance);
         assertThat(countMovedCopies(growing))
