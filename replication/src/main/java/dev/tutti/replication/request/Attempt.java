@@ -37,6 +37,15 @@ abstract class Attempt implements ReplicaResponder {
     /** Called while the attempt is slow: first at the hedge delay, then once more as overdue. */
     void hedge(boolean isOverdue) {}
 
+    final void handleOverdue() {
+        for (int slot = 0; slot < route.peers.length; slot++) {
+            if (slot != route.localSlot && isAwaiting(slot)) {
+                coordinator.prober.suspectPeer(route.peers[slot]);
+            }
+        }
+        hedge(true);
+    }
+
     final void activate() {
         id = coordinator.attempts.add(this);
         isActive = true;

@@ -24,7 +24,7 @@ final class AttemptTable {
         nextId = loop.getRandom().nextLong();
         deadlines = List.of(
                 new Deadline(hedgeDelayNanos, attempt -> attempt.hedge(false)),
-                new Deadline(() -> timeoutNanos / 8, attempt -> attempt.hedge(true)),
+                new Deadline(() -> timeoutNanos / 8, Attempt::handleOverdue),
                 new Deadline(() -> timeoutNanos, Attempt::expire));
     }
 

@@ -29,6 +29,7 @@ public final class Coordinator {
     final HintService hints;
     final RouteTable routes;
     final AttemptTable attempts;
+    final PeerProber prober;
     final StampClock stampClock;
     final HedgePolicy hedgePolicy;
     final long timeoutNanos;
@@ -53,6 +54,7 @@ public final class Coordinator {
         this.settings = settings;
         timeoutNanos = settings.timeout().toNanos();
         routes = new RouteTable(shard);
+        prober = new PeerProber(shard, timeoutNanos);
         stampClock = new StampClock(shard.loop().getClock(), maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
@@ -137,6 +139,10 @@ public final class Coordinator {
     }
 
     private void handleDisconnect(Endpoint endpoint) {
+        Peer peer = routes.getPeer(endpoint);
+        if (peer != null) {
+            prober.suspectPeer(peer);
+        }
         failAttempts(endpoint, attempts.copyAll());
     }
 

@@ -84,7 +84,7 @@ abstract class Request<T> {
     private int getAliveMask(Route route) {
         int aliveMask = 0;
         for (int slot = 0; slot < route.peers.length; slot++) {
-            if (slot == route.localSlot || coordinator.shard.cluster().isAlive(route.peers[slot].nodeId)) {
+            if (slot == route.localSlot || coordinator.prober.isAlive(route.peers[slot])) {
                 aliveMask |= 1 << slot;
             }
         }

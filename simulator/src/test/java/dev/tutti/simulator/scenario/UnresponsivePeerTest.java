@@ -1,0 +1,73 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Operation.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** What a coordinator does about replicas that it cannot reach although gossip, on other links, reports them alive. */
+class UnresponsivePeerTest {
+    private static final Duration TIMEOUT = RequestSettings.DEFAULT.timeout();
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode coordinator = scenario.getNode(0);
+    private final PartitionKey key = scenario.createKey(0);
+    private final List<String> readTargets = new ArrayList<>();
+
+    @Test
+    void refusesQuorumButServesOneUntilTheReplicasAnswerAgain() {
+        dropShardMessagesTo(
+                scenario.getNode(1).getAddress(), scenario.getNode(2).getAddress());
+        assertThat(write(ConsistencyLevel.QUORUM, 1)).isEqualTo(Outcome.UNKNOWN);
+        scenario.simulation.runFor(TIMEOUT.dividedBy(4));
+
+        assertThat(write(ConsistencyLevel.QUORUM, 2)).isEqualTo(Outcome.REFUSED);
+        assertThat(write(ConsistencyLevel.ONE, 3)).isEqualTo(Outcome.ACKNOWLEDGED);
+
+        dropShardMessagesTo();
+        scenario.simulation.runFor(TIMEOUT.plusMillis(200));
+        assertThat(write(ConsistencyLevel.ALL, 4)).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void sendsNoFurtherReadToSilentReplica() {
+        dropShardMessagesTo();
+        readAtQuorum();
+        String preferredAddress = readTargets.getFirst();
+        dropShardMessagesTo(preferredAddress);
+        readAtQuorum();
+
+        readTargets.clear();
+        readAtQuorum();
+
+        assertThat(readTargets).isNotEmpty().doesNotContain(preferredAddress);
+    }
+
+    private void dropShardMessagesTo(String... addresses) {
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            Endpoint target = message.target();
+            if (message.type() == MessageType.READ_REQUEST) {
+                readTargets.add(target.address());
+            }
+            return target.shard() != Endpoint.CONTROL_SHARD && Set.of(addresses).contains(target.address());
+        });
+    }
+
+    private Outcome write(ConsistencyLevel consistency, int value) {
+        return scenario.write(coordinator, consistency, key, scenario.createValue(0, value));
+    }
+
+    private void readAtQuorum() {
+        scenario.request(coordinator, client -> client.read(key, ConsistencyLevel.QUORUM));
+    }
+}
