@@ -17,6 +17,11 @@ public final class AdminJson {
 
     private AdminJson() {}
 
+    /** Builds the type's deserializer now. In a new JVM, that takes a third of a short command's time. */
+    public static void prepareDecoder(Class<?> type) {
+        var _ = MAPPER.readerFor(type);
+    }
+
     public static byte[] encode(Object value) {
         try {
             return MAPPER.writeValueAsBytes(value);

@@ -2,10 +2,8 @@ package dev.tutti.server.monitoring;
 
 import dev.tutti.cluster.ClusterStatus.Member;
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.DataNode;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
@@ -14,6 +12,7 @@ import dev.tutti.server.api.NodeState;
 import dev.tutti.server.api.RequestReport;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,12 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers the questions of operators about this node and its cluster. Thread-safe; it works on the control loop. */
 public final class NodeMonitor {
-    /** The request is the caller's epoch, which only gives the call a body. */
-    private static final RpcMethod<Long, NodeReport> GET_REPORT =
-            new RpcMethod<>("monitoring.report", Long.class, NodeReport.class);
-
-    private static final long REPORT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
-
     /** The facts that only the server around the data node knows. Thread-safe and non-blocking. */
     public interface ServerFacts {
         NodeState getState();
@@ -40,6 +33,7 @@ public final class NodeMonitor {
 
     private final EventLoop loop;
     private final DataNode node;
+    private final ReportCollector collector;
     private final RequestMonitor requests;
     private final ServerFacts server;
     private final long startNanos = System.nanoTime();
@@ -50,6 +44,7 @@ public final class NodeMonitor {
     public NodeMonitor(EventLoop controlLoop, DataNode node, RequestMonitor requests, ServerFacts server) {
         loop = controlLoop;
         this.node = node;
+        collector = new ReportCollector(node.getControlRpc());
         this.requests = requests;
         this.server = server;
     }
@@ -59,7 +54,7 @@ public final class NodeMonitor {
         loop.execute(() -> {
             requests.start();
             ClusterEventLog.start(loop, node.getCluster());
-            node.getControlRpc().register(GET_REPORT, (_, _) -> getNodeReport());
+            collector.start(this::getNodeReport);
         });
     }
 
@@ -91,20 +86,21 @@ public final class NodeMonitor {
         return node.getCluster()
                 .getStatus()
                 .thenComposeAsync(
-                        view -> Futures.collect(view.members().stream()
-                                        .map(member -> queryMember(member, view.epoch()))
-                                        .toList())
+                        view -> describeMembers(view.members())
                                 .thenApply(members -> StatusSummarizer.summarize(address, view.epoch(), members)),
                         loop);
     }
 
-    private CompletableFuture<MemberStatus> queryMember(Member member, long epoch) {
-        if (member.status() == NodeStatus.DOWN) {
-            return CompletableFuture.completedFuture(describeMember(member, null));
-        }
-        return node.getControlRpc()
-                .call(Endpoint.ofControl(member.address()), GET_REPORT, epoch, REPORT_TIMEOUT_NANOS)
-                .handle((report, _) -> describeMember(member, report));
+    private CompletableFuture<List<MemberStatus>> describeMembers(List<Member> members) {
+        List<String> liveAddresses = members.stream()
+                .filter(member -> member.status() != NodeStatus.DOWN)
+                .map(Member::address)
+                .toList();
+        return collector
+                .collectReports(liveAddresses)
+                .thenApply(reports -> members.stream()
+                        .map(member -> describeMember(member, reports.get(member.address())))
+                        .toList());
     }
 
     private static MemberStatus describeMember(Member member, @Nullable NodeReport report) {
