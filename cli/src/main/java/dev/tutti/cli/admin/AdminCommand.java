@@ -5,6 +5,8 @@ import dev.tutti.cli.support.ConnectionOptions;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Subcommand;
 import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminJson;
+import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.config.AdminSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -31,6 +33,8 @@ public abstract class AdminCommand extends Subcommand {
 
     @Override
     protected final void run(PrintWriter output) throws IOException, InterruptedException {
+        // Overlaps the start of the JSON library with that of the HTTP client and with the call.
+        Thread.ofPlatform().daemon().start(() -> AdminJson.prepareDecoder(ClusterStatus.class));
         try (AdminClient client = createClient(getHost())) {
             run(client, output);
         }
