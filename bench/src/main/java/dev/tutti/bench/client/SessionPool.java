@@ -105,22 +105,21 @@ public final class SessionPool implements AutoCloseable {
     }
 
     /**
-     * Creates {@code table} if it is missing, or waits for it when another process creates the schema.
+     * Creates {@code table} if it is missing, unless another process creates the schema, and waits until all nodes have it.
      *
      * @param definition the column list and primary key, without the enclosing parentheses
      * @param options table options in addition to the configured ones, or empty
      */
     public void createTable(String table, String definition, String options) {
-        if (!settings.createsSchema()) {
-            waitForSchema(
-                    "table " + qualifyTable(table),
-                    keyspace -> keyspace.getTable(table).isPresent());
-            return;
+        if (settings.createsSchema()) {
+            var allOptions = new ArrayList<>(List.of(options, settings.tableOptions()));
+            allOptions.removeIf(String::isEmpty);
+            String clause = allOptions.isEmpty() ? "" : " WITH " + String.join(" AND ", allOptions);
+            changeSchema("CREATE TABLE IF NOT EXISTS %s (%s)%s".formatted(qualifyTable(table), definition, clause));
         }
-        var allOptions = new ArrayList<>(List.of(options, settings.tableOptions()));
-        allOptions.removeIf(String::isEmpty);
-        String clause = allOptions.isEmpty() ? "" : " WITH " + String.join(" AND ", allOptions);
-        changeSchema("CREATE TABLE IF NOT EXISTS %s (%s)%s".formatted(qualifyTable(table), definition, clause));
+        waitForSchema(
+                "table " + qualifyTable(table),
+                keyspace -> keyspace.getTable(table).isPresent());
     }
 
     /** Executes a schema statement and waits for schema agreement. */

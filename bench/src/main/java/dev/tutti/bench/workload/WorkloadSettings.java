@@ -75,7 +75,8 @@ public record WorkloadSettings(
      * bits are incremented until the key lies in {@code ringSlice}.
      */
     public long computePartitionKey(long index) {
-        long key = (seed << SEED_SHIFT) + ((long) generatorIndex << Integer.SIZE) + index;
+        // Other partition sizes get other keys, or the rows of an earlier run would look like wrong answers.
+        long key = ((seed + maxPartitionRows) << SEED_SHIFT) + ((long) generatorIndex << Integer.SIZE) + index;
         while (!ringSlice.containsKey(key)) {
             key += 1L << SEED_SHIFT;
         }
