@@ -12,6 +12,8 @@ final class Peer {
         AVOIDED,
         /** It is starting, and so slow until its code is compiled, or about to stop. */
         NOT_SERVING,
+        /** It lacked a recent write that this read has seen elsewhere. */
+        LAGGING,
         /** It offered this read an answer that is only vouched for. */
         VOUCHED,
         /** It has not answered any read for longer than the hedge delay. */

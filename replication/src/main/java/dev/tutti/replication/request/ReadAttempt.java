@@ -21,6 +21,9 @@ abstract class ReadAttempt extends Attempt {
     /** The replicas that offered an answer that is only vouched for. They are asked again as a last resort. */
     int vouchedMask;
 
+    /** The replicas that lacked a recent write. Others are asked before them. */
+    int laggingMask;
+
     /** The awaited replicas that the attempt no longer relies on. */
     private int slowMask;
 
@@ -98,7 +101,7 @@ abstract class ReadAttempt extends Attempt {
         }
     }
 
-    private void askReplicas(long nowNanos) {
+    final void askReplicas(long nowNanos) {
         while (isActive()) {
             int reliedMask = succeededMask | (awaitedMask & ~slowMask);
             int candidateMask = route.getUsefulMask(read.consistency, reliedMask) & ~(awaitedMask | failedMask);
@@ -136,6 +139,9 @@ abstract class ReadAttempt extends Attempt {
         }
         if ((vouchedMask & (1 << slot)) != 0) {
             return Peer.Rank.VOUCHED;
+        }
+        if ((laggingMask & (1 << slot)) != 0) {
+            return Peer.Rank.LAGGING;
         }
         Peer peer = route.peers[slot];
         Peer.Rank rank = peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos());

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.replica.ReplicaRead;
@@ -7,6 +8,7 @@ import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The second phase of a read whose answers differed: holds the merged answer back until enough replicas have it, so
@@ -49,11 +51,23 @@ final class RepairAttempt extends ReadAttempt {
             recordSuccess(slot);
             return;
         }
+        if ((laggingMask & (1 << slot)) == 0 && mayBeInFlight(missingRows[slot])) {
+            laggingMask |= 1 << slot;
+            askReplicas(coordinator.shard.getMonotonicNanos());
+            return;
+        }
         awaitedMask |= 1 << slot;
         if ((pullingMask & (1 << slot)) == 0) {
             pullingMask |= 1 << slot;
             pullPartition(slot);
         }
+    }
+
+    /** A replica that is behind on live writes would fall further behind by pulling them too. */
+    private boolean mayBeInFlight(byte[] rows) {
+        long ageMicros = coordinator.shard.getWallMicros()
+                - new Mutation(command.key(), rows).computeTimes().maxStamp();
+        return ageMicros < TimeUnit.NANOSECONDS.toMicros(coordinator.timeoutNanos);
     }
 
     private void pullPartition(int slot) {

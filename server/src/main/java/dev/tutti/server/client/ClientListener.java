@@ -45,6 +45,7 @@ public final class ClientListener {
         serverChannel = Sockets.listen(controlLoop, address, channel -> {
             if (limiter.tryAdmit(channel)) {
                 channel.config().setAutoRead(false);
+                Sockets.limitClientReads(channel);
                 // The channel can move only after its registration here has completed.
                 controlLoop.execute(() -> assignChannel(channel));
             }

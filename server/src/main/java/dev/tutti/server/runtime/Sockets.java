@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -34,8 +35,14 @@ public final class Sockets {
 
     private static final int MAX_READ_BYTES = 128 << 10;
 
-    /** Keeps one busy socket from delaying the others, and lets backpressure act between reads. */
-    private static final int MAX_READS_PER_ITERATION = 2;
+    /**
+     * A peer's messages belong to requests that are admitted already. If they had to share an iteration equally with
+     * new requests, a busy replica would fall ever further behind the others.
+     */
+    private static final int MAX_PEER_READS_PER_ITERATION = 16;
+
+    /** Keeps one busy client from delaying the others, and lets backpressure act between reads. */
+    private static final int MAX_CLIENT_READS_PER_ITERATION = 2;
 
     private static final Map<ChannelOption<?>, Object> OPTIONS = Map.of(
             ChannelOption.TCP_NODELAY,
@@ -45,8 +52,7 @@ public final class Sockets {
             ChannelOption.ALLOCATOR,
             PooledByteBufAllocator.DEFAULT,
             ChannelOption.RECVBUF_ALLOCATOR,
-            new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                    .maxMessagesPerRead(MAX_READS_PER_ITERATION));
+            createReadAllocator(MAX_PEER_READS_PER_ITERATION));
 
     static {
         // Sampled leak detection records stack traces on the event loops.
@@ -56,6 +62,16 @@ public final class Sockets {
     }
 
     private Sockets() {}
+
+    private static RecvByteBufAllocator createReadAllocator(int maxReadCount) {
+        return new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
+                .maxMessagesPerRead(maxReadCount);
+    }
+
+    /** Gives channel a client's smaller share of each iteration. Call this before the first read. */
+    public static void limitClientReads(Channel channel) {
+        channel.config().setRecvByteBufAllocator(createReadAllocator(MAX_CLIENT_READS_PER_ITERATION));
+    }
 
     static IoHandlerFactory createIoHandlerFactory() {
         return IS_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
