@@ -16,6 +16,7 @@ import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
+import dev.tutti.server.runtime.HugePages;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
@@ -107,6 +108,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private void launch() throws IOException {
         Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
+        if (Boolean.getBoolean("tutti.collapseHeap")) {
+            Thread.ofPlatform().daemon().name("tutti-huge-pages").start(HugePages::collapseHeap);
+        }
         try {
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)

@@ -24,6 +24,7 @@ final class Linux {
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int RWF_NOWAIT = 8;
+    private static final int MADV_COLLAPSE = 25;
 
     /** A {@code struct iovec}, followed by the buffer that it points to. */
     private static final int IOVEC_BYTES = 64;
@@ -39,6 +40,7 @@ final class Linux {
         static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
         static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        static final MethodHandle MADVISE = link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle PREADV2 =
                 link("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
 
@@ -69,6 +71,15 @@ final class Linux {
             var _ = (int) Functions.CLOSE.invokeExact(descriptor);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call close", e);
+        }
+    }
+
+    /** Returns whether the kernel now backs the range with huge pages. */
+    static boolean collapsePages(long address, long byteCount) {
+        try {
+            return (int) Functions.MADVISE.invokeExact(address, byteCount, MADV_COLLAPSE) == 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call madvise", e);
         }
     }
 
