@@ -4,6 +4,7 @@ import dev.tutti.bench.command.BreadthCommand;
 import dev.tutti.bench.command.CheckCommand;
 import dev.tutti.bench.command.DeletesCommand;
 import dev.tutti.bench.command.DivergenceCommand;
+import dev.tutti.bench.command.FillCommand;
 import dev.tutti.bench.command.HeadlineCommand;
 import dev.tutti.bench.command.OutageCommand;
 import dev.tutti.bench.command.OverloadCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.Command;
             DivergenceCommand.class,
             DeletesCommand.class,
             TombstonesCommand.class,
+            FillCommand.class,
             OverloadCommand.class,
             BreadthCommand.class,
             RecordCommand.class,

@@ -11,9 +11,11 @@ import dev.tutti.bench.report.Report;
 import dev.tutti.bench.report.ReportFiles;
 import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.Backlog;
+import dev.tutti.bench.scenario.BaseRowsScenario;
 import dev.tutti.bench.scenario.BenchRun;
 import dev.tutti.bench.scenario.CatchUpScenario;
 import dev.tutti.bench.scenario.ClusterControl;
+import dev.tutti.bench.scenario.FillScenario;
 import dev.tutti.bench.scenario.HeadlineScenario;
 import dev.tutti.bench.scenario.LiveLoad;
 import dev.tutti.bench.scenario.Recovery;
@@ -29,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -116,6 +119,21 @@ class BenchmarkTest {
         assertThat(report.hasPassed()).isFalse();
     }
 
+    @Test
+    void reportsFillRateOnBaseRows() throws InterruptedException {
+        Report report = runScenario(new BaseRowsScenario(120, new FillScenario(LIVE_LOAD, Duration.ZERO)));
+
+        assertCorrect(report);
+        assertThat(report.results()).containsKey("base_rows_seconds").containsEntry("fill_megabytes_per_second", 150.0);
+    }
+
+    @Test
+    void reportsIncreaseOfCountersDuringCatchUp() throws InterruptedException {
+        Report report = runScenario(new CatchUpScenario(LIVE_LOAD, new Backlog.Distinct(10, 1), RECOVERY));
+
+        assertThat(report.results()).containsEntry("catch_up_rows_total", 7.0).doesNotContainKey("catch_up_lag");
+    }
+
     private static void assertCorrect(Report report) {
         assertThat(report.violations().examples()).isEmpty();
         assertThat(report.unmetConditions()).allMatch(condition -> condition.startsWith("p99"));
@@ -132,6 +150,7 @@ class BenchmarkTest {
         InMemoryStore.Behavior outageBehavior = InMemoryStore.Behavior.CORRECT;
         boolean converges = true;
         boolean restartFails;
+        volatile double receivedRowCount = 5;
 
         @Override
         public void kill() {
@@ -144,6 +163,17 @@ class BenchmarkTest {
                 throw new IOException("restart failed");
             }
             store.setBehavior(InMemoryStore.Behavior.CORRECT);
+            receivedRowCount = 12;
+        }
+
+        @Override
+        public Fill addNode() {
+            return new Fill(Duration.ofSeconds(2), 300_000_000);
+        }
+
+        @Override
+        public Map<String, Double> readCounters() {
+            return Map.of("rows_total", receivedRowCount, "lag", 1.0);
         }
 
         @Override

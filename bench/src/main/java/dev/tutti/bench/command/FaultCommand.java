@@ -12,6 +12,9 @@ abstract class FaultCommand extends ScenarioCommand {
     @Mixin
     LiveLoadOptions live = new LiveLoadOptions();
 
+    @Mixin
+    BaseRowsOption base = new BaseRowsOption();
+
     @Option(
             names = "--convergence-deadline",
             converter = DurationConverter.class,
@@ -31,6 +34,6 @@ abstract class FaultCommand extends ScenarioCommand {
     @Override
     final Scenario createScenario() {
         cluster.requireFaultCommands();
-        return createScenario(live.createLiveLoad(warmUp), new Recovery(deadline, afterConvergence));
+        return base.wrapScenario(createScenario(live.createLiveLoad(warmUp), new Recovery(deadline, afterConvergence)));
     }
 }

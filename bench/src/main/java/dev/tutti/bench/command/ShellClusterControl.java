@@ -4,6 +4,7 @@ import dev.tutti.bench.scenario.ClusterControl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,14 @@ final class ShellClusterControl implements ClusterControl {
     String verifyCommand;
 
     @Option(
+            names = "--add-node-command",
+            paramLabel = "SHELL",
+            description =
+                    "Fill scenario: starts a node, waits until it owns its ranges, and prints its data size in bytes.")
+    @Nullable
+    String addNodeCommand;
+
+    @Option(
             names = "--counters-command",
             paramLabel = "SHELL",
             description = "Prints lines of NAME VALUE to record with each window.")
@@ -82,6 +91,13 @@ final class ShellClusterControl implements ClusterControl {
         }
     }
 
+    /** Like {@link #requireFaultCommands}, for the fill scenario. */
+    void requireFillCommands() {
+        if (providedControl == null && (addNodeCommand == null || verifyCommand == null)) {
+            throw new IllegalArgumentException("this scenario needs --add-node-command and --verify-command");
+        }
+    }
+
     ClusterControl getEffectiveControl() {
         return providedControl == null ? this : providedControl;
     }
@@ -94,6 +110,16 @@ final class ShellClusterControl implements ClusterControl {
     @Override
     public void restart() throws IOException, InterruptedException {
         runSuccessfully("--restart-command", restartCommand);
+    }
+
+    @Override
+    public Fill addNode() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        String output = runSuccessfully("--add-node-command", addNodeCommand).strip();
+        if (!output.matches("\\d{1,18}")) {
+            throw new IOException("--add-node-command printed '" + output + "' instead of a number of bytes");
+        }
+        return new Fill(Duration.ofNanos(System.nanoTime() - startNanos), Long.parseLong(output));
     }
 
     @Override

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -28,6 +30,7 @@ public record Recovery(Duration deadline, Duration afterConvergence) {
         double restartSeconds;
         double convergenceSeconds;
         boolean converged;
+        final Map<String, Double> counterIncreases = new TreeMap<>();
     }
 
     /** Returns the windows from the restart to the end. */
@@ -36,6 +39,7 @@ public record Recovery(Duration deadline, Duration afterConvergence) {
         var catchUp =
                 run.measureDuring(load, "catch-up", Duration.ZERO, () -> restartAndPoll(run.getCluster(), timings));
         run.addResult(RESTART_SECONDS, timings.restartSeconds);
+        timings.counterIncreases.forEach((name, increase) -> run.addResult("catch_up_" + name, increase));
         if (timings.converged) {
             run.addResult(CONVERGENCE_SECONDS, timings.convergenceSeconds);
         }
@@ -55,6 +59,7 @@ public record Recovery(Duration deadline, Duration afterConvergence) {
     }
 
     private void restartAndPoll(ClusterControl cluster, Timings timings) throws IOException, InterruptedException {
+        Map<String, Double> initialCounters = cluster.readCounters();
         Instant restartTime = Instant.now();
         long startNanos = System.nanoTime();
         cluster.restart();
@@ -67,5 +72,10 @@ public record Recovery(Duration deadline, Duration afterConvergence) {
         }
         timings.convergenceSeconds = (System.nanoTime() - startNanos) / 1e9;
         timings.converged = true;
+        cluster.readCounters().forEach((name, value) -> {
+            if (name.endsWith("_total")) {
+                timings.counterIncreases.put(name, value - initialCounters.getOrDefault(name, 0.0));
+            }
+        });
     }
 }

@@ -62,6 +62,16 @@ public final class DistinctRows {
         writeRows(isSelected, false, consistency);
     }
 
+    /** Inserts all rows at ALL, one request per partition. */
+    public void insertPartitions() {
+        BulkExecutor.executeAll(Math.ceilDiv(rowCount, rowsPerPartition), CONCURRENCY / 8, partition -> {
+            int endRow = (int) Math.min(rowsPerPartition, rowCount - partition * rowsPerPartition);
+            long version = Versions.roundUp(Versions.readClockMicros(), false);
+            return chooseStore(partition)
+                    .write(getPartition(partition), 0, endRow, version, DefaultConsistencyLevel.ALL);
+        });
+    }
+
     /** Deletes the selected rows, one request each. May be called once, after all rows were inserted. */
     public void deleteRows(LongPredicate isSelected) {
         isDeleted = isSelected;

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -33,16 +34,19 @@ public final class LocalCluster {
     private final ClusterLayout layout;
     private final ClusterCredentials credentials;
     private final Login login;
+    private final Path directory;
+    private final NodeLauncher launcher;
     private final List<LocalNode> nodes;
 
     private LocalCluster(Path directory, ClusterLayout layout, boolean isDetached) throws IOException {
         this.layout = layout;
         credentials = getCredentials(directory);
         login = layout.isSecure() ? Login.readAdministrator(credentials.directory()) : Login.NONE;
-        var launcher = new NodeLauncher(layout, isDetached);
-        nodes = IntStream.rangeClosed(1, layout.nodeCount())
-                .mapToObj(number -> createNode(number, directory.toAbsolutePath(), launcher))
-                .toList();
+        this.directory = directory.toAbsolutePath();
+        launcher = new NodeLauncher(layout, isDetached);
+        nodes = new CopyOnWriteArrayList<>(IntStream.rangeClosed(1, layout.nodeCount())
+                .mapToObj(this::createNode)
+                .toList());
     }
 
     /**
@@ -83,7 +87,7 @@ public final class LocalCluster {
     }
 
     public List<LocalNode> getNodes() {
-        return nodes;
+        return List.copyOf(nodes);
     }
 
     public LocalNode getNode(int number) {
@@ -109,6 +113,16 @@ public final class LocalCluster {
 
     public Login getLogin() {
         return login;
+    }
+
+    /** Starts one node beyond the layout, which is not recorded, and returns it once every node sees it as healthy. */
+    synchronized LocalNode addNode() throws IOException, InterruptedException {
+        if (layout.isSecure()) {
+            throw new CommandException("a secure cluster has no credentials for another node");
+        }
+        nodes.add(createNode(nodes.size() + 1));
+        start();
+        return nodes.getLast();
     }
 
     /** Starts the nodes that are not running, and returns once every node sees all of them as healthy. */
@@ -158,7 +172,7 @@ public final class LocalCluster {
         return new ClusterCredentials(directory.toAbsolutePath().resolve("credentials"));
     }
 
-    private LocalNode createNode(int number, Path directory, NodeLauncher launcher) {
+    private LocalNode createNode(int number) {
         var settings = new TreeMap<>(layout.settings());
         if (layout.isSecure()) {
             settings.put(

@@ -9,12 +9,18 @@ import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
 
-/** Lets a benchmark kill and restart the last rack of a local cluster, and observe it through node 1. */
+/** Lets a benchmark kill and restart the last rack of a local cluster, add a node, and observe it through node 1. */
 public final class RackOutage implements ClusterControl, AutoCloseable {
+    private static final Pattern COUNTER_LINE =
+            Pattern.compile("(?m)^tutti_((?:repair_|read_repairs|hints_|storage_compacted)\\w*_total) (\\S+)$");
+
     private final LocalCluster cluster;
     private final String rack;
     private final AdminClient client;
@@ -38,6 +44,17 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     public void restart() throws IOException, InterruptedException {
         output.println("Restarting " + rack + ". No repair command is given.");
         LocalCluster.start(cluster.getRack(rack));
+    }
+
+    @Override
+    public Fill addNode() throws IOException, InterruptedException {
+        output.println("Starting another node.");
+        long startNanos = System.nanoTime();
+        LocalNode node = cluster.addNode();
+        var duration = Duration.ofNanos(System.nanoTime() - startNanos);
+        try (AdminClient nodeClient = node.createAdminClient()) {
+            return new Fill(duration, nodeClient.call(AdminEndpoint.NODE).dataBytes());
+        }
     }
 
     @Override
@@ -69,13 +86,30 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     public Map<String, Double> readCounters() throws IOException {
         try {
             ClusterStatus.Summary total = client.call(AdminEndpoint.STATUS).total();
-            return Map.of(
-                    "repair_lag_seconds", total.maxRepairLagMillis() / 1e3,
-                    "hints", (double) total.hintCount(),
-                    "tombstones", (double) total.tombstoneCount(),
-                    "data_bytes", (double) total.dataBytes());
+            var counters = new TreeMap<>(Map.of(
+                    "repair_lag_seconds",
+                    total.maxRepairLagMillis() / 1e3,
+                    "hints",
+                    (double) total.hintCount(),
+                    "tombstones",
+                    (double) total.tombstoneCount(),
+                    "data_bytes",
+                    (double) total.dataBytes()));
+            cluster.getNodes().forEach(node -> addCounters(node, counters));
+            return counters;
         } catch (AdminException e) {
             throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    private static void addCounters(LocalNode node, Map<String, Double> counters) {
+        try (AdminClient nodeClient = node.createAdminClient()) {
+            COUNTER_LINE
+                    .matcher(nodeClient.fetchMetrics())
+                    .results()
+                    .forEach(line -> counters.merge(line.group(1), Double.valueOf(line.group(2)), Double::sum));
+        } catch (AdminException _) {
+            // A node that is down or starting has counted nothing.
         }
     }
 

@@ -55,7 +55,7 @@ final class AdminRoutes {
         return List.of(
                 new Route("/health/live", Access.PUBLIC, _ -> HttpReply.ofJson(Map.of("state", target.getState()))),
                 new Route(AdminClient.READINESS_PATH, Access.PUBLIC, _ -> reportReadiness()),
-                new Route("/metrics", Access.QUERY, _ -> reportMetrics()),
+                new Route(AdminClient.METRICS_PATH, Access.QUERY, _ -> reportMetrics()),
                 Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getMonitor().getClusterStatus()),
                 Route.ofEndpoint(AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
                 Route.ofEndpoint(

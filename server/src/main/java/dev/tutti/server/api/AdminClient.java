@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
     public static final String READINESS_PATH = "/health/ready";
 
+    public static final String METRICS_PATH = "/metrics";
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     /** Commands have no timeout, because their duration depends on the size of the data. */
@@ -71,22 +73,33 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
+    /** Returns the node's metrics in the Prometheus text format. */
+    public String fetchMetrics() {
+        return new String(sendChecked(createRequest(METRICS_PATH).timeout(QUERY_TIMEOUT)), UTF_8);
+    }
+
     public <R> R call(AdminEndpoint<AdminEndpoint.Empty, R> endpoint) {
         return call(endpoint, new AdminEndpoint.Empty());
     }
 
     public <Q extends Record, R> R call(AdminEndpoint<Q, R> endpoint, Q body) {
         HttpRequest.Builder request = createRequest(endpoint.path());
-        String password = options.password();
-        if (password != null) {
-            byte[] credentials = (options.userName() + ":" + password).getBytes(UTF_8);
-            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
-        }
+
         if (endpoint.isCommand()) {
             request.header("Content-Type", "application/json")
                     .POST(HttpRequest.BodyPublishers.ofByteArray(AdminJson.encode(body)));
         } else {
             request.timeout(QUERY_TIMEOUT);
+        }
+        return AdminJson.decode(sendChecked(request), endpoint.responseType());
+    }
+
+    /** Sends the request with the credentials, and returns the body of a successful response. */
+    private byte[] sendChecked(HttpRequest.Builder request) {
+        String password = options.password();
+        if (password != null) {
+            byte[] credentials = (options.userName() + ":" + password).getBytes(UTF_8);
+            request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
         }
         HttpResponse<byte[]> response = send(request);
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
@@ -94,7 +107,7 @@ public final class AdminClient implements AutoCloseable {
                     + AdminJson.decode(response.body(), AdminEndpoint.Failure.class)
                             .error());
         }
-        return AdminJson.decode(response.body(), endpoint.responseType());
+        return response.body();
     }
 
     private HttpRequest.Builder createRequest(String path) {
