@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -127,23 +128,18 @@ final class InMemoryDataService implements DataService {
     public void listPartitions(
             ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         var start = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
-        int limit = 1 + loop.getRandom().nextInt(command.limit());
+        int limit = 1 + loop.getRandom().nextInt(Math.min(command.rowLimit(), 1_000));
         respond(start, callback, () -> {
             List<PartitionKey> keys =
                     partitions.tailMap(Objects.requireNonNullElse(command.afterKey(), start), false).keySet().stream()
                             .takeWhile(key -> key.tableId() == command.tableId() && key.token() <= command.lastToken())
                             .limit(limit)
                             .toList();
-            return new PartitionPage(
-                    keys,
-                    keys.size() < limit
-                            ? null
-                            : new ListCommand(
-                                    command.tableId(),
-                                    command.firstToken(),
-                                    command.lastToken(),
-                                    keys.getLast(),
-                                    command.limit()));
+            List<ListedPartition> listed = keys.stream()
+                    .map(key -> new ListedPartition(
+                            key, loop.getRandom().nextBoolean() ? buildResult(command.createRead(key)) : null))
+                    .toList();
+            return new PartitionPage(listed, keys.size() < limit ? null : command.resumeAfter(keys.getLast()));
         });
     }
 

@@ -1,12 +1,10 @@
 package dev.tutti.storage;
 
 import dev.tutti.core.data.Mutation;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -49,11 +47,11 @@ public interface StorageEngine {
     void read(ReadCommand command, ReadCallback callback);
 
     /**
-     * Returns, in order, the first limit keys above afterKey with a token from firstToken to lastToken inclusive. A
-     * listed partition may have no live row. Fails with {@link StorageException}.
+     * Answers with a {@link dev.tutti.core.data.RangeListing} of the partitions above command's key in its range. Each
+     * has the result of command, which must select all rows in ascending order, for a limit of at least one row. The
+     * listing ends at rowLimit live rows or earlier. The callback runs as for {@link #read}.
      */
-    CompletableFuture<List<PartitionKey>> listPartitions(
-            int tableId, long firstToken, long lastToken, @Nullable PartitionKey afterKey, int limit);
+    void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback);
 
     /** Opens a scanner, without I/O, that sees at least everything visible now. The caller must close it. */
     PartitionScanner openScanner(ScanRequest request);

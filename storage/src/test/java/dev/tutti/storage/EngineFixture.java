@@ -29,6 +29,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** An engine on a simulated machine, with operations that run the simulation until they complete. */
 final class EngineFixture {
@@ -134,8 +135,16 @@ final class EngineFixture {
     }
 
     CompletableFuture<ReadResult> startRead(ReadCommand command) {
+        return captureResult(callback -> engine.read(command, callback));
+    }
+
+    CompletableFuture<ReadResult> startListing(ReadCommand command, int rowLimit) {
+        return captureResult(callback -> engine.listPartitions(command, rowLimit, callback));
+    }
+
+    private static CompletableFuture<ReadResult> captureResult(Consumer<ReadCallback> read) {
         var result = new CompletableFuture<ReadResult>();
-        engine.read(command, new ReadCallback() {
+        read.accept(new ReadCallback() {
             @Override
             public void onResult(ReadResult readResult) {
                 result.complete(readResult);

@@ -4,10 +4,13 @@ import static dev.tutti.storage.EngineFixture.RANGE_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import java.io.IOException;
@@ -187,18 +190,46 @@ final class ModelRun {
                 .containsExactlyEntriesOf(expected);
     }
 
-    private void checkListing() throws StorageException {
+    /** No write is pending, because a listing that runs on a read thread may also see later ones. */
+    private void checkListing() {
         fixture.await(fixture.engine.awaitDurable());
-        PartitionKey first = chooseKey();
-        long lastToken = Math.max(first.token(), chooseKey().token());
-        PartitionKey afterKey = random.nextBoolean() ? null : first;
-        Predicate<PartitionKey> isSelected = key -> key.tableId() == first.tableId()
-                && key.token() <= lastToken
-                && key.compareTo(first) >= (afterKey == null ? 0 : 1);
-        List<PartitionKey> expected =
-                fixture.scanAll().keySet().stream().filter(isSelected).limit(3).toList();
-        assertThat(fixture.await(fixture.engine.listPartitions(first.tableId(), first.token(), lastToken, afterKey, 3)))
-                .isEqualTo(expected);
+        PartitionKey chosenKey = chooseKey();
+        int range = Tokens.getRange(chosenKey.token(), RANGE_COUNT);
+        PartitionKey afterKey = random.nextBoolean()
+                ? chosenKey
+                : new PartitionKey(chosenKey.tableId(), Tokens.getFirstToken(range, RANGE_COUNT), new byte[0]);
+        var command = new ReadCommand(
+                afterKey,
+                List.of(RowSlice.ALL),
+                false,
+                random.nextInt(1, 20),
+                nowMicros / SECOND,
+                List.of(),
+                purgeHorizon);
+        int rowLimit = random.nextInt(1, 100);
+
+        ReadResult listing = fixture.await(fixture.startListing(command, rowLimit));
+
+        List<ListedPartition> listed = RangeListing.decode(afterKey.tableId(), listing);
+        var builder = new ReadResultBuilder();
+        for (ListedPartition partition : listed) {
+            assertThat(rowLimit).isPositive();
+            ReadCommand read = command.selectPartition(partition.key(), Math.min(command.liveRowLimit(), rowLimit));
+            byte[] expectedRows = builder.build(read, model.read(read).rows()).rows();
+            assertThat(partition.result().rows())
+                    .as("rows of %s", partition.key())
+                    .isEqualTo(expectedRows);
+            rowLimit -= Math.max(1, builder.getLiveRowCount());
+        }
+        Predicate<PartitionKey> isCovered = key -> key.tableId() == afterKey.tableId()
+                && Tokens.getRange(key.token(), RANGE_COUNT) == range
+                && key.compareTo(afterKey) > 0
+                && (listing.boundary() == null || key.compareTo(listed.getLast().key()) <= 0);
+        assertThat(listed.stream().map(ListedPartition::key).toList())
+                .isSorted()
+                .doesNotHaveDuplicates()
+                .allMatch(isCovered)
+                .containsAll(model.select(isCovered, this::isRetained).keySet());
     }
 
     private void advanceHorizon() {

@@ -38,6 +38,11 @@ public record ReadCommand(
         return new ReadCommand(key, slices, isReversed, liveRowLimit, nowSeconds, newHiddenColumnIds, newRepairedStamp);
     }
 
+    /** Returns this command for another partition. */
+    public ReadCommand selectPartition(PartitionKey newKey, int newLiveRowLimit) {
+        return new ReadCommand(newKey, slices, isReversed, newLiveRowLimit, nowSeconds, hiddenColumnIds, repairedStamp);
+    }
+
     /** Returns the command that reads what lies beyond a {@link ReadResult#boundary}. */
     public ReadCommand resumeAt(byte[] boundary, int newLiveRowLimit) {
         return restrictTo(isReversed ? selectBelow(boundary) : selectFrom(boundary), newLiveRowLimit);

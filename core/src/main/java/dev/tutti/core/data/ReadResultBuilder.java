@@ -78,6 +78,10 @@ public final class ReadResultBuilder {
         return true;
     }
 
+    public int getLiveRowCount() {
+        return liveRowCount;
+    }
+
     public ReadResult finish() {
         if (output.length() == 0 && boundary == null) {
             return ReadResult.EMPTY;

@@ -3,6 +3,7 @@ package dev.tutti.cql.read;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -43,8 +44,9 @@ final class SelectExecution {
 
     private static final int MAX_CONCURRENT_READ_COUNT = 64;
     private static final int INITIAL_CONCURRENT_READ_COUNT = 8;
-    private static final int MAX_LISTED_KEY_COUNT = 1_000;
-    private static final int MIN_LISTED_KEY_COUNT = 16;
+
+    /** The least row limit of a listing that follows one which did not fill the page, as when rows are deleted. */
+    private static final int MIN_CONTINUED_LISTING_ROW_COUNT = 16;
 
     /** When results arrive without waiting, other work gets the loop after this many. */
     private static final int MAX_RESULTS_PER_TASK = 64;
@@ -61,7 +63,11 @@ final class SelectExecution {
     /** The keys that are known; those from nextKeyIndex have no read yet. */
     private List<PartitionKey> keys = List.of();
 
+    /** Empty, or for each of keys what its listing returned. */
+    private List<ListedPartition> listedPartitions = List.of();
+
     private int nextKeyIndex;
+    private int minListingRowCount = 1;
     private @Nullable ListCommand nextListing;
     private boolean isListing;
 
@@ -112,7 +118,9 @@ final class SelectExecution {
                     afterKey == null ? span.first() : afterKey.token(),
                     span.last(),
                     afterKey,
-                    Math.clamp(collector.getCapacity(), MIN_LISTED_KEY_COUNT, MAX_LISTED_KEY_COUNT));
+                    collector.getCapacity(),
+                    template.partitionRowLimit(),
+                    request.getNowSeconds());
         }
         advance();
     }
@@ -142,8 +150,13 @@ final class SelectExecution {
     private boolean startReads() {
         while (readCount < Math.min(maxReadCount, collector.getCapacity()) && !request.isCompleted()) {
             if (nextKeyIndex < keys.size()) {
-                startRead(keys.get(nextKeyIndex++));
-            } else if (nextListing != null && !isListing) {
+                int index = nextKeyIndex++;
+                startRead(
+                        keys.get(index),
+                        listedPartitions.isEmpty()
+                                ? null
+                                : listedPartitions.get(index).result());
+            } else if (nextListing != null && !isListing && firstRead == null) {
                 startListing(nextListing);
             } else {
                 break;
@@ -160,11 +173,14 @@ final class SelectExecution {
 
     private void startListing(ListCommand command) {
         isListing = true;
-        store.listPartitions(command, new Callback<>() {
+        int rowLimit = Math.max(minListingRowCount, collector.getCapacity());
+        minListingRowCount = MIN_CONTINUED_LISTING_ROW_COUNT;
+        store.listPartitions(command.withRowLimit(rowLimit), new Callback<>() {
             @Override
             public void onSuccess(PartitionPage page) {
                 isListing = false;
-                keys = page.keys();
+                listedPartitions = page.partitions();
+                keys = listedPartitions.stream().map(ListedPartition::key).toList();
                 nextKeyIndex = 0;
                 nextListing = page.next();
                 advance();
@@ -172,7 +188,7 @@ final class SelectExecution {
         });
     }
 
-    private void startRead(PartitionKey key) {
+    private void startRead(PartitionKey key, @Nullable ReadResult listedResult) {
         var read = new PartitionRead(new ReadCommand(
                 key,
                 template.slices(),
@@ -189,6 +205,8 @@ final class SelectExecution {
         if (initialState != null && initialState.key().equals(key)) {
             read.rowCount = initialState.partitionRowCount();
             read.resumeAt(initialState.boundary());
+        } else if (listedResult != null) {
+            read.result = listedResult;
         } else {
             store.read(read.command, read);
         }

@@ -3,6 +3,7 @@ package dev.tutti.cql.system;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -77,10 +78,11 @@ final class SystemTableContent implements PartitionStore {
     @Override
     public void listPartitions(ListCommand command, RequestCallback<PartitionPage> callback) {
         PartitionKey afterKey = command.afterKey();
-        List<PartitionKey> keys = (afterKey == null ? partitions : partitions.tailMap(afterKey, false))
+        List<ListedPartition> listed = (afterKey == null ? partitions : partitions.tailMap(afterKey, false))
                 .keySet().stream()
                         .filter(key -> key.token() >= command.firstToken() && key.token() <= command.lastToken())
+                        .map(key -> new ListedPartition(key, null))
                         .toList();
-        callback.onSuccess(new PartitionPage(keys, null));
+        callback.onSuccess(new PartitionPage(listed, null));
     }
 }

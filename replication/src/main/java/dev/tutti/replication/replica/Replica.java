@@ -4,11 +4,8 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
-import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.storage.ReadCallback;
@@ -23,7 +20,7 @@ public final class Replica {
     private final ShardContext shard;
     private final Convergence convergence;
     private final long maxClockOffsetMicros;
-    private final ReadResultBuilder listingBuilder = new ReadResultBuilder();
+
     private final RecentWrites recentWrites = new RecentWrites();
 
     public Replica(ShardContext shard, long maxClockOffsetMicros) {
@@ -172,8 +169,8 @@ public final class Replica {
             if (!checkMayAnswer()) {
                 return false;
             }
-            if (request.hasFlag(ReplicaRead.IS_LISTING)) {
-                listPartitions(request.command());
+            if (request.listingRowLimit() > 0) {
+                shard.storage().listPartitions(request.command(), request.listingRowLimit(), this);
             } else {
                 shard.storage().read(request.command(), this);
             }
@@ -208,25 +205,6 @@ public final class Replica {
             }
             watermark = convergence.getRangeWatermark(table.keyspaceId(), range);
             return true;
-        }
-
-        private void listPartitions(ReadCommand command) {
-            PartitionKey afterKey = command.key();
-            long lastToken = Tokens.getLastToken(range, shard.metadata().get().getRangeCount());
-            // The builder sets a boundary only when it is offered a row beyond the limit.
-            int keyCount = Math.min(command.liveRowLimit(), ReadResultBuilder.MAX_EXAMINED_ROW_COUNT) + 1;
-            var keys =
-                    shard.storage().listPartitions(afterKey.tableId(), afterKey.token(), lastToken, afterKey, keyCount);
-            shard.loop().requireSuccess(keys.handle((listed, failure) -> {
-                if (failure == null) {
-                    onResult(listingBuilder.build(command, PartitionListing.encodeRows(listed)));
-                } else if (Futures.unwrap(failure) instanceof StorageException storageFailure) {
-                    onFailure(storageFailure);
-                } else {
-                    throw new IllegalStateException("listing of " + afterKey + " failed", failure);
-                }
-                return this;
-            }));
         }
 
         @Override

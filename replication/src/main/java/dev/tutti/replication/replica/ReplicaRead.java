@@ -8,14 +8,12 @@ import dev.tutti.core.data.ReadCommand;
 /**
  * What a coordinator asks one replica to read.
  *
+ * @param listingRowLimit if positive, the answer is a {@link dev.tutti.core.data.RangeListing} of that many rows
  * @param flags a combination of this record's constants
  * @param expectedHash with {@link #HAS_EXPECTED_HASH}, the hash of a result that the coordinator already has
  * @param expectedRows with {@link #HAS_EXPECTED_ROWS}, atoms that another replica has shown; otherwise empty
  */
-public record ReplicaRead(ReadCommand command, int flags, long expectedHash, byte[] expectedRows) {
-    /** The command lists partitions; see {@link PartitionListing}. */
-    public static final int IS_LISTING = 1;
-
+public record ReplicaRead(ReadCommand command, int listingRowLimit, int flags, long expectedHash, byte[] expectedRows) {
     /** The consistency level cannot be met without a replica that is only vouched for. */
     public static final int ACCEPTS_VOUCHED = 2;
 
@@ -33,7 +31,7 @@ public record ReplicaRead(ReadCommand command, int flags, long expectedHash, byt
 
     public void writeTo(ByteWriter output) {
         command.writeTo(output);
-        output.writeByte(flags).writeLong(expectedHash);
+        output.writeVarInt(listingRowLimit).writeByte(flags).writeLong(expectedHash);
         if (hasFlag(HAS_EXPECTED_ROWS)) {
             output.writeSizedBytes(expectedRows);
         }
@@ -41,9 +39,11 @@ public record ReplicaRead(ReadCommand command, int flags, long expectedHash, byt
 
     public static ReplicaRead readFrom(ByteReader input) {
         ReadCommand command = ReadCommand.readFrom(input);
+        int listingRowLimit = input.readVarInt();
         int flags = input.readUnsignedByte();
         return new ReplicaRead(
                 command,
+                listingRowLimit,
                 flags,
                 input.readLong(),
                 (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes());

@@ -41,6 +41,7 @@ public final class Coordinator {
     long inFlightBytes;
 
     private final RequestSettings settings;
+    private final LargeWriteQueue largeWrites;
 
     public Coordinator(
             ShardContext shard,
@@ -55,6 +56,7 @@ public final class Coordinator {
         timeoutNanos = settings.timeout().toNanos();
         routes = new RouteTable(shard);
         prober = new PeerProber(shard, timeoutNanos);
+        largeWrites = new LargeWriteQueue(shard.loop(), settings.timeout());
         stampClock = new StampClock(shard.loop().getClock(), maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
@@ -65,22 +67,32 @@ public final class Coordinator {
 
     void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
         counters.writeCount++;
-        if (inFlightBytes >= settings.maxInFlightBytes()) {
-            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + inFlightBytes
+        long heldBytes = inFlightBytes + largeWrites.getWaitingBytes();
+        if (heldBytes >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
                     + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
-        } else if (admit(callback)) {
+        } else if (LargeWriteQueue.isLarge(mutation)) {
+            largeWrites.add(mutation, callback, queuedCallback -> startWrite(mutation, consistency, queuedCallback));
+        } else {
+            startWrite(mutation, consistency, callback);
+        }
+    }
+
+    private void startWrite(
+            Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        if (admit(callback)) {
             new WriteRequest(this, mutation, consistency, callback).start();
         }
     }
 
     void read(
             ReadCommand command,
-            boolean isListing,
+            int listingRowLimit,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         counters.readCount++;
         if (admit(callback)) {
-            new ReadRequest(this, command, isListing, consistency, callback).start();
+            new ReadRequest(this, command, listingRowLimit, consistency, callback).start();
         }
     }
 

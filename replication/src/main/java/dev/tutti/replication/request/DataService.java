@@ -23,7 +23,7 @@ public interface DataService {
 
     /**
      * Returns the first page of a listing; follow {@link PartitionPage#next} for the rest. The span may be the whole
-     * ring: empty ranges are skipped with growing concurrency, so a page is empty only if it is the last.
+     * ring: sparse ranges are read with growing concurrency, so a page is empty only if it is the last.
      */
     void listPartitions(ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback);
 }

@@ -1,6 +1,7 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.replica.ReplicaRead;
@@ -26,11 +27,15 @@ final class FetchAttempt extends ReadAttempt {
 
     @Override
     ReplicaRead createRead(int slot, int flags) {
-        int allFlags = flags | (read.isListing ? ReplicaRead.IS_LISTING : 0);
+
         return firstAnswer == null
-                ? new ReplicaRead(command, allFlags, 0, Bytes.EMPTY)
+                ? new ReplicaRead(command, read.listingRowLimit, flags, 0, Bytes.EMPTY)
                 : new ReplicaRead(
-                        command, allFlags | ReplicaRead.HAS_EXPECTED_HASH, firstAnswer.computeHash(), Bytes.EMPTY);
+                        command,
+                        read.listingRowLimit,
+                        flags | ReplicaRead.HAS_EXPECTED_HASH,
+                        firstAnswer.computeHash(),
+                        Bytes.EMPTY);
     }
 
     @Override
@@ -62,12 +67,11 @@ final class FetchAttempt extends ReadAttempt {
                 received.add(answer);
             }
         }
-        Reconciler.Merge merge = coordinator.reconciler.merge(command, received);
-        if (read.isListing) {
-            // Reading the listed partitions repairs them.
-            read.succeed(merge.result(), nowNanos);
+        if (read.listingRowLimit > 0) {
+            read.succeed(RangeListing.merge(command.key().tableId(), received), nowNanos);
             return;
         }
+        Reconciler.Merge merge = coordinator.reconciler.merge(command, received);
         coordinator.counters.mismatchedReadCount++;
         int holderMask = 0;
         var missingRows = new byte[answers.length][];

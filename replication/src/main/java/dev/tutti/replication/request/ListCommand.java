@@ -1,17 +1,39 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowSlice;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists the partitions of a table whose tokens lie between firstToken and lastToken, both inclusive.
+ * Lists the partitions of a table whose tokens lie between firstToken and lastToken, both inclusive, with their first
+ * rows.
  *
  * @param afterKey if not null, only keys above it are listed
- * @param limit the most keys that one page holds
+ * @param rowLimit a page ends with the partition that reaches this many rows; each counts as at least one
+ * @param partitionRowLimit the most live rows that are returned with one partition
+ * @param nowSeconds the time that decides expiry
  */
 public record ListCommand(
         int tableId,
         long firstToken,
         long lastToken,
         @Nullable PartitionKey afterKey,
-        int limit) {}
+        int rowLimit,
+        int partitionRowLimit,
+        long nowSeconds) {
+    /** Returns the command that lists the partitions above key. */
+    public ListCommand resumeAfter(PartitionKey key) {
+        return new ListCommand(tableId, key.token(), lastToken, key, rowLimit, partitionRowLimit, nowSeconds);
+    }
+
+    public ListCommand withRowLimit(int newRowLimit) {
+        return new ListCommand(tableId, firstToken, lastToken, afterKey, newRowLimit, partitionRowLimit, nowSeconds);
+    }
+
+    /** Returns the read whose first part a listed partition's result answers. */
+    public ReadCommand createRead(PartitionKey key) {
+        return new ReadCommand(key, List.of(RowSlice.ALL), false, partitionRowLimit, nowSeconds);
+    }
+}

@@ -1,11 +1,12 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.replication.replica.PartitionListing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Fills one page of a listing from consecutive ranges, in waves that grow while the ranges hold few partitions. */
 final class PartitionLister {
-    private static final int MAX_WAVE_SIZE = 256;
-    private static final int WAVE_GROWTH_FACTOR = 4;
+    private static final int MAX_WAVE_SIZE = 64;
+    private static final int WAVE_GROWTH_FACTOR = 8;
+
+    /** A page ends with the range that reaches this size. */
+    private static final int MAX_PAGE_BYTES = 512 << 10;
 
     private final ShardRouter router;
     private final EventLoop loop;
@@ -23,7 +27,10 @@ final class PartitionLister {
     private final ConsistencyLevel consistency;
     private final RequestCallback<PartitionPage> callback;
     private final int lastRange;
-    private final List<PartitionKey> keys = new ArrayList<>();
+    private final List<ListedPartition> partitions = new ArrayList<>();
+    private long rowCount;
+    private long byteCount;
+    private int listedRangeCount;
 
     /** Everything at or below this key has been listed. */
     private PartitionKey position;
@@ -64,14 +71,10 @@ final class PartitionLister {
         int firstRange = Tokens.getRange(position.token(), rangeCount);
         var results = new ReadResult[Math.min(maxSize, lastRange - firstRange + 1)];
         awaitedCount = results.length;
-        int limit = command.limit() - keys.size();
+        int rowLimit = (int) (command.rowLimit() - rowCount);
         for (int index = 0; index < results.length; index++) {
             PartitionKey afterKey = index == 0 ? position : getRangeStart(firstRange + index);
-            router.read(
-                    PartitionListing.createCommand(afterKey, limit),
-                    true,
-                    consistency,
-                    new RangeCallback(results, index));
+            router.read(command.createRead(afterKey), rowLimit, consistency, new RangeCallback(results, index));
         }
     }
 
@@ -82,25 +85,36 @@ final class PartitionLister {
         }
         int range = Tokens.getRange(position.token(), rangeCount);
         for (ReadResult result : results) {
-            for (PartitionKey key : PartitionListing.decodeKeys(command.tableId(), result)) {
-                if (key.token() > command.lastToken() || keys.size() == command.limit()) {
-                    finish(key.token() <= command.lastToken());
+            for (ListedPartition partition : RangeListing.decode(command.tableId(), result)) {
+                boolean isInSpan = partition.key().token() <= command.lastToken();
+                if (!isInSpan || rowCount >= command.rowLimit()) {
+                    finish(isInSpan);
                     return;
                 }
-                keys.add(key);
-                position = key;
+                partitions.add(partition);
+                rowCount += partition.countRows();
+                position = partition.key();
             }
             if (result.boundary() != null || range == lastRange) {
                 finish(result.boundary() != null);
                 return;
             }
             position = getRangeStart(++range);
+            listedRangeCount++;
+            byteCount += result.rows().length;
+            if (rowCount >= command.rowLimit() || byteCount >= MAX_PAGE_BYTES) {
+                finish(true);
+                return;
+            }
         }
-        if (keys.size() * 2 >= command.limit()) {
-            finish(true);
-        } else {
-            startWave(Math.min(results.length * WAVE_GROWTH_FACTOR, MAX_WAVE_SIZE));
-        }
+        startWave(Math.clamp(
+                estimateRemainingRangeCount(), 1, Math.min(results.length * WAVE_GROWTH_FACTOR, MAX_WAVE_SIZE)));
+    }
+
+    /** Returns how many more ranges of the same density would fill the page. */
+    private long estimateRemainingRangeCount() {
+        double filledShare = Math.max((double) rowCount / command.rowLimit(), (double) byteCount / MAX_PAGE_BYTES);
+        return (long) Math.ceil(listedRangeCount * (1 - filledShare) / filledShare);
     }
 
     private PartitionKey getRangeStart(int range) {
@@ -108,10 +122,7 @@ final class PartitionLister {
     }
 
     private void finish(boolean hasMore) {
-        ListCommand next = hasMore
-                ? new ListCommand(command.tableId(), position.token(), command.lastToken(), position, command.limit())
-                : null;
-        callback.onSuccess(new PartitionPage(keys, next));
+        callback.onSuccess(new PartitionPage(partitions, hasMore ? command.resumeAfter(position) : null));
     }
 
     private final class RangeCallback implements RequestCallback<ReadResult> {

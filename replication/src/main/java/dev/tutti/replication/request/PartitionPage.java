@@ -1,14 +1,14 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ListedPartition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Part of a listing of partitions.
  *
- * @param keys in ascending order; some may turn out to have no live row
+ * @param partitions in ascending order. A result among them is as good as one of {@link DataService#read}.
  * @param next the command that continues the listing, or null if its token span is exhausted
  */
 public record PartitionPage(
-        List<PartitionKey> keys, @Nullable ListCommand next) {}
+        List<ListedPartition> partitions, @Nullable ListCommand next) {}

@@ -8,19 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of one partition, or a listing of one range. */
 final class ReadRequest extends Request<ReadResult> {
-    final boolean isListing;
+    /** Positive for a listing. */
+    final int listingRowLimit;
 
     private final ReadCommand command;
 
     ReadRequest(
             Coordinator coordinator,
             ReadCommand command,
-            boolean isListing,
+            int listingRowLimit,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         super(coordinator, command.key(), consistency, callback);
         this.command = command;
-        this.isListing = isListing;
+        this.listingRowLimit = listingRowLimit;
     }
 
     @Override

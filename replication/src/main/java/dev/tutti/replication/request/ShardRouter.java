@@ -50,21 +50,21 @@ public final class ShardRouter implements DataService {
 
     @Override
     public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
-        read(command, false, consistency, callback);
+        read(command, 0, consistency, callback);
     }
 
     void read(
             ReadCommand command,
-            boolean isListing,
+            int listingRowLimit,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         int shard = getShard(command.key());
         if (shard == homeShard) {
-            home.read(command, isListing, consistency, callback);
+            home.read(command, listingRowLimit, consistency, callback);
         } else if (checkClock(callback)) {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
-                    command, isListing, consistency, new ReturningCallback<>(link.inbound, callback)));
+                    command, listingRowLimit, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -30,7 +31,7 @@ final class PageExport {
     /** A page ends with the read that reaches this size. */
     private static final int TARGET_PAGE_BYTES = 512 << 10;
 
-    private static final int MAX_PARTITION_COUNT = 1024;
+    private static final int MAX_LISTED_ROW_COUNT = 16_384;
     private static final int MAX_CONCURRENT_READS = 16;
 
     private record PendingRead(ReadCommand command, CompletableFuture<ReadResult> result) {}
@@ -38,7 +39,7 @@ final class PageExport {
     private final EventLoop loop;
     private final DataService data;
     private final long nowSeconds;
-    private final Queue<PartitionKey> unreadKeys = new ArrayDeque<>();
+    private final Queue<ListedPartition> unreadPartitions = new ArrayDeque<>();
     private final ArrayDeque<PendingRead> pendingReads = new ArrayDeque<>();
     private final ByteWriter partitions = new ByteWriter();
     private ExportRequest position;
@@ -60,12 +61,18 @@ final class PageExport {
             pendingReads.add(startRead(createCommand(lastKey).resumeAt(boundary, Integer.MAX_VALUE)));
         }
         long firstToken = lastKey == null ? position.firstToken() : lastKey.token();
-        var listing =
-                new ListCommand(position.tableId(), firstToken, position.lastToken(), lastKey, MAX_PARTITION_COUNT);
+        var listing = new ListCommand(
+                position.tableId(),
+                firstToken,
+                position.lastToken(),
+                lastKey,
+                MAX_LISTED_ROW_COUNT,
+                Integer.MAX_VALUE,
+                nowSeconds);
         return RequestFuture.<PartitionPage>startRequest(
                         callback -> data.listPartitions(listing, ConsistencyLevel.QUORUM, callback))
                 .thenCompose(page -> {
-                    unreadKeys.addAll(page.keys());
+                    unreadPartitions.addAll(page.partitions());
                     isListingComplete = page.next() == null;
                     return Futures.repeatWhile(loop, this::appendNextRead);
                 })
@@ -74,15 +81,21 @@ final class PageExport {
     }
 
     private boolean hasUnreadRows() {
-        return !pendingReads.isEmpty() || !unreadKeys.isEmpty();
+        return !pendingReads.isEmpty() || !unreadPartitions.isEmpty();
     }
 
     private CompletableFuture<Boolean> appendNextRead() {
         if (!hasUnreadRows() || partitions.length() >= TARGET_PAGE_BYTES) {
             return CompletableFuture.completedFuture(false);
         }
-        while (pendingReads.size() < MAX_CONCURRENT_READS && !unreadKeys.isEmpty()) {
-            pendingReads.add(startRead(createCommand(unreadKeys.remove())));
+        while (pendingReads.size() < MAX_CONCURRENT_READS && !unreadPartitions.isEmpty()) {
+            ListedPartition partition = unreadPartitions.remove();
+            ReadCommand command = createCommand(partition.key());
+            ReadResult result = partition.result();
+            pendingReads.add(
+                    result == null
+                            ? startRead(command)
+                            : new PendingRead(command, CompletableFuture.completedFuture(result)));
         }
         PendingRead read = pendingReads.remove();
         return read.result().thenApply(result -> {

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.workload;
 
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -173,39 +174,66 @@ public final class Client {
     }
 
     /**
-     * Lists all partitions of a table, and records each of knownKeys that is missing as a read that found nothing.
+     * Lists all partitions of a table. Records the listed rows as reads, and each of knownKeys that is missing as a read
+     * that found nothing.
      *
      * @return the listed keys, or null if a page failed
      */
     public CompletableFuture<@Nullable List<PartitionKey>> listPartitions(
             int tableId, ConsistencyLevel consistency, int pageSize, List<PartitionKey> knownKeys) {
         Supplier<Span> span = history.beginSpan(address, consistency);
-        var command = new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, pageSize);
-        return listPages(command, consistency, new ArrayList<>()).thenApply(keys -> {
-            if (keys != null) {
-                if (!keys.equals(keys.stream().distinct().sorted().toList())) {
-                    throw new AssertionError("listing is not strictly ascending: " + keys);
-                }
-                Span wholeSpan = span.get();
-                knownKeys.stream()
-                        .filter(key -> !keys.contains(key))
-                        .forEach(key -> record(new Operation.Read(key, wholeSpan, _ -> true, 0, List.of(), true)));
-            }
-            return keys;
-        });
+        return listPages(
+                        () -> new ListCommand(
+                                tableId,
+                                Long.MIN_VALUE,
+                                Long.MAX_VALUE,
+                                null,
+                                pageSize,
+                                pageSize,
+                                loop.getClock().getWallMicros() / 1_000_000),
+                        consistency,
+                        new ArrayList<>())
+                .thenApply(keys -> {
+                    if (keys != null) {
+                        if (!keys.equals(keys.stream().distinct().sorted().toList())) {
+                            throw new AssertionError("listing is not strictly ascending: " + keys);
+                        }
+                        Span wholeSpan = span.get();
+                        knownKeys.stream()
+                                .filter(key -> !keys.contains(key))
+                                .forEach(key ->
+                                        record(new Operation.Read(key, wholeSpan, _ -> true, 0, List.of(), true)));
+                    }
+                    return keys;
+                });
     }
 
     private CompletableFuture<@Nullable List<PartitionKey>> listPages(
-            ListCommand command, ConsistencyLevel consistency, List<PartitionKey> keys) {
-        return this.<PartitionPage>send(consistency, callback -> service.listPartitions(command, consistency, callback))
+            Supplier<ListCommand> createCommand, ConsistencyLevel consistency, List<PartitionKey> keys) {
+        Supplier<Span> span = history.beginSpan(address, consistency);
+        var sentCommand = new CompletableFuture<ListCommand>();
+        return this.<PartitionPage>send(consistency, callback -> {
+                    sentCommand.complete(createCommand.get());
+                    service.listPartitions(sentCommand.resultNow(), consistency, callback);
+                })
                 .thenCompose(response -> {
                     PartitionPage page = response.result();
                     if (page == null) {
                         return CompletableFuture.completedFuture(null);
                     }
-                    keys.addAll(page.keys());
+                    for (ListedPartition partition : page.partitions()) {
+                        keys.add(partition.key());
+                        if (partition.result() != null) {
+                            recordPage(
+                                    sentCommand.resultNow().createRead(partition.key()),
+                                    span.get(),
+                                    partition.result());
+                        }
+                    }
                     ListCommand next = page.next();
-                    return next == null ? CompletableFuture.completedFuture(keys) : listPages(next, consistency, keys);
+                    return next == null
+                            ? CompletableFuture.completedFuture(keys)
+                            : listPages(() -> next, consistency, keys);
                 });
     }
 

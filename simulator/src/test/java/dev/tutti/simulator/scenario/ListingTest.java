@@ -2,6 +2,7 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ListCommand;
@@ -25,6 +26,7 @@ class ListingTest {
     private final List<PartitionKey> keys =
             IntStream.range(0, 40).mapToObj(scenario::createKey).sorted().toList();
     private final int tableId = keys.getFirst().tableId();
+    private final ListCommand listAll = new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10, 10, 0);
 
     @Test
     void listsEveryKeyOnceWhenEachIsOnOneReplica() {
@@ -53,27 +55,43 @@ class ListingTest {
     void skipsEmptyRangesWithinOnePage() {
         scenario.writeToAll(keys.getLast(), scenario.createValue(0, 1));
 
-        assertThat(requestPage(new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10)))
-                .isEqualTo(new PartitionPage(List.of(keys.getLast()), null));
+        var page = (PartitionPage) requestPage(listAll);
+
+        assertThat(page.partitions()).extracting(ListedPartition::key).containsExactly(keys.getLast());
+        assertThat(page.next()).isNull();
+    }
+
+    @Test
+    void returnsRowsOnlyOfPartitionsOnWhichReplicasAgree() {
+        scenario.pauseRepair();
+        keys.subList(0, 2).forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        scenario.writeOnlyTo(List.of(coordinator), keys.get(1), scenario.createValue(1, 2));
+        scenario.writeOnlyTo(List.of(coordinator), keys.get(2), scenario.createValue(0, 3));
+
+        var page = (PartitionPage) requestPage(listAll);
+
+        assertThat(page.partitions())
+                .extracting(partition -> partition.result() != null)
+                .containsExactly(true, false, false);
     }
 
     @Test
     void failsInsteadOfOmittingKeysWhenReplicaIsDown() {
         scenario.getNode(2).getMachine().losePower();
 
-        assertThat(requestPage(new ListCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10)))
-                .isInstanceOf(RequestFailure.class);
+        assertThat(requestPage(listAll)).isInstanceOf(RequestFailure.class);
     }
 
     private void assertListing(
             long firstToken, long lastToken, @Nullable PartitionKey afterKey, List<PartitionKey> expected) {
         for (int limit : PAGE_LIMITS) {
             var listedKeys = new ArrayList<PartitionKey>();
-            for (var command = new ListCommand(tableId, firstToken, lastToken, afterKey, limit); command != null; ) {
+            for (var command = new ListCommand(tableId, firstToken, lastToken, afterKey, limit, limit, 0);
+                    command != null; ) {
                 var page = (PartitionPage) requestPage(command);
                 command = page.next();
-                assertThat(page.keys()).hasSizeBetween(command == null ? 0 : 1, limit);
-                listedKeys.addAll(page.keys());
+                assertThat(page.partitions()).hasSizeBetween(command == null ? 0 : 1, limit);
+                page.partitions().forEach(partition -> listedKeys.add(partition.key()));
             }
             assertThat(listedKeys).as("limit=%d", limit).isEqualTo(expected);
         }

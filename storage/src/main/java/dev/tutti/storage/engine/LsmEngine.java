@@ -1,7 +1,6 @@
 package dev.tutti.storage.engine;
 
 import dev.tutti.core.data.Mutation;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.EventLoop;
@@ -48,9 +47,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The log-structured {@link StorageEngine}: wires its parts, admits writes and owns the life cycle. */
 public final class LsmEngine implements StorageEngine {
-    /** Writes are refused at this many files, since every read would probe them all. */
-    private static final int MAX_FILE_COUNT = 128;
-
     private final StorageSettings settings;
     private final ManifestFile manifestFile;
     private final FileStore store;
@@ -157,9 +153,7 @@ public final class LsmEngine implements StorageEngine {
         if (isDiskFull()) {
             return WriteAdmission.DISK_FULL;
         }
-        return writes.isBacklogFull() || catalog.getView().files().size() >= MAX_FILE_COUNT
-                ? WriteAdmission.OVERLOADED
-                : WriteAdmission.ACCEPTED;
+        return writes.isOverloaded() ? WriteAdmission.OVERLOADED : WriteAdmission.ACCEPTED;
     }
 
     private boolean isDiskFull() {
@@ -207,9 +201,8 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
-    public CompletableFuture<List<PartitionKey>> listPartitions(
-            int tableId, long firstToken, long lastToken, @Nullable PartitionKey afterKey, int limit) {
-        return scans.listPartitions(tableId, firstToken, lastToken, afterKey, limit);
+    public void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback) {
+        reads.listPartitions(command, rowLimit, callback);
     }
 
     @Override

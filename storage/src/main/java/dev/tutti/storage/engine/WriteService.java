@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteService implements WriteAheadLog.Applier {
     private static final int MAX_FLUSHING_MEMTABLE_COUNT = 2;
+
+    /** Bounds the objects that small writes hold while they wait for the log. */
+    private static final int MAX_BACKLOG_COUNT = 100_000;
+
+    /** Writes are refused at this many files, since every read would probe them all. */
+    private static final int MAX_FILE_COUNT = 128;
+
+    private static final int MIN_THROTTLED_FILE_COUNT = 48;
+
+    /** The time in which a log that has just begun to throttle takes one memtable of writes. */
+    private static final long THROTTLED_MEMTABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** A memtable this old is flushed, since tombstones are purged only from files. */
     private static final int MAX_MEMTABLE_AGE_TICKS = 60;
@@ -111,14 +125,43 @@ final class WriteService implements WriteAheadLog.Applier {
         }
     }
 
-    private boolean isMemtableFull() {
-        return memtable.getSizeBytes() >= settings.memtableBytes()
-                || log.getDurablePosition() - memtableStartPosition >= settings.maxLogBytes();
+    /**
+     * Slows writers down while flushes or compactions lag, in inverse proportion to the headroom that is left. Clients
+     * with a bounded number of writes in flight then wait, and are not refused.
+     */
+    @Override
+    public long computePauseNanos(int payloadBytes) {
+        double headroom = (double) (MAX_FILE_COUNT - catalog.getView().files().size())
+                / (MAX_FILE_COUNT - MIN_THROTTLED_FILE_COUNT);
+        if (flushingCount >= MAX_FLUSHING_MEMTABLE_COUNT) {
+            headroom = Math.min(headroom, 1 - getMemtableFill());
+        }
+        if (headroom > 1) {
+            return 0;
+        }
+        double pauseNanos = (double) THROTTLED_MEMTABLE_NANOS
+                * payloadBytes
+                / settings.memtableBytes()
+                / Math.max(headroom, Double.MIN_NORMAL);
+        return Math.min((long) pauseNanos, MAX_PAUSE_NANOS);
     }
 
-    boolean isBacklogFull() {
+    /** Returns the share of the nearer of the two limits at which the memtable is flushed. */
+    private double getMemtableFill() {
+        return Math.max(
+                (double) memtable.getSizeBytes() / settings.memtableBytes(),
+                (double) (log.getDurablePosition() - memtableStartPosition) / settings.maxLogBytes());
+    }
+
+    private boolean isMemtableFull() {
+        return getMemtableFill() >= 1;
+    }
+
+    boolean isOverloaded() {
         return log.getBacklogBytes() >= settings.maxBacklogBytes()
-                || (flushingCount >= MAX_FLUSHING_MEMTABLE_COUNT && isMemtableFull());
+                || log.getBacklogCount() >= MAX_BACKLOG_COUNT
+                || (flushingCount >= MAX_FLUSHING_MEMTABLE_COUNT && isMemtableFull())
+                || catalog.getView().files().size() >= MAX_FILE_COUNT;
     }
 
     /** Call this once per maintenance interval. */

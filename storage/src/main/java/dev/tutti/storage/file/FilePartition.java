@@ -4,6 +4,7 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.KeyHash;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.RowChunks;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,11 @@ public final class FilePartition implements RowChunks {
             return index.mightContain(KeyHash.compute(key))
                     ? new FilePartition(reader, source, key, segment, index)
                     : null;
+        }
+
+        /** Returns a short scan of the file, which is valid until the next call. */
+        public FileScan openScan(LiveFile source, KeySelection selection) {
+            return new FileScan(source, selection, reader, true);
         }
 
         /** Returns the number of data blocks read so far. */

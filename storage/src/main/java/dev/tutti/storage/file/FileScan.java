@@ -18,7 +18,8 @@ public final class FileScan implements PartitionIterator {
 
     private final LiveFile source;
     private final KeySelection selection;
-    private final BlockReader reader = new BlockReader(null);
+    private final BlockReader reader;
+    private final boolean cachesIndexes;
     private final Fragment fragment = new Fragment();
     private final RowCursor row = new RowCursor();
     private int segment = -1;
@@ -37,11 +38,14 @@ public final class FileScan implements PartitionIterator {
     public static List<FileScan> openAll(List<LiveFile> files, KeySelection selection) {
         return files.stream()
                 .filter(source -> source.overlaps(selection))
-                .map(source -> new FileScan(source, selection))
+                .map(source -> new FileScan(source, selection, new BlockReader(null), false))
                 .toList();
     }
 
-    private FileScan(LiveFile source, KeySelection selection) {
+    /** @param cachesIndexes false for long scans, which would evict the segment indexes that reads need */
+    FileScan(LiveFile source, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
+        this.reader = reader;
+        this.cachesIndexes = cachesIndexes;
         this.source = source;
         this.selection = selection;
         segmentLowerBound = source.file().getLowerBound();
@@ -49,9 +53,9 @@ public final class FileScan implements PartitionIterator {
 
     @Override
     public @Nullable PartitionKey nextPartition() {
-        while (peekFragment()) {
+        while (peekFragment(key)) {
             isFragmentPending = false;
-            if (key == null || !fragment.hasKey(key)) {
+            if (fragment.hasSelectedToken(selection) && (key == null || !fragment.hasKey(key))) {
                 key = fragment.copyKey();
                 discardedStamp = source.getDiscardedStamp(key);
                 if (selection.includes(key)
@@ -67,7 +71,7 @@ public final class FileScan implements PartitionIterator {
     @Override
     public boolean nextRow() {
         while (!row.next()) {
-            if (key == null || !peekFragment() || !fragment.hasKey(key)) {
+            if (key == null || !peekFragment(null) || !fragment.hasKey(key)) {
                 return false;
             }
             isFragmentPending = false;
@@ -89,19 +93,27 @@ public final class FileScan implements PartitionIterator {
         return reader.getReadBytes();
     }
 
-    private boolean peekFragment() {
+    /** @param skippedKey a partition whose further blocks need not be read */
+    private boolean peekFragment(@Nullable PartitionKey skippedKey) {
         while (!isFragmentPending) {
             isFragmentPending = fragment.next();
-            if (!isFragmentPending && !loadNextBlock()) {
+            if (!isFragmentPending && !loadNextBlock(skippedKey)) {
                 return false;
             }
         }
         return true;
     }
 
-    private boolean loadNextBlock() {
+    private boolean loadNextBlock(@Nullable PartitionKey skippedKey) {
         SortedFile file = source.file();
         BlockIndex root = file.getRoot();
+        if (skippedKey != null && index != null && index.isContinued(entry, skippedKey)) {
+            // The next block to load is then the partition's last one, or the first of the segment that holds that.
+            entry = index.findCeiling(skippedKey, BlockIndex.PARTITION_END) - 1;
+            if (entry + 1 == index.getEntryCount()) {
+                segment = root.findCeiling(skippedKey, BlockIndex.PARTITION_END) - 1;
+            }
+        }
         while (true) {
             if (index != null) {
                 entry = index.findSelected(entry + 1, segmentLowerBound, selection);
@@ -117,7 +129,7 @@ public final class FileScan implements PartitionIterator {
                 return false;
             }
             segmentLowerBound = root.getLowerBound(segment, file.getLowerBound());
-            index = reader.readSegment(source, segment, false);
+            index = reader.readSegment(source, segment, cachesIndexes);
             entry = -1;
         }
     }

@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.RowFilter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,10 @@ final class Fragment {
         return token == key.token()
                 && tableId == key.tableId()
                 && Arrays.equals(input.array(), keyOffset, keyOffset + keyLength, key.bytes(), 0, key.bytes().length);
+    }
+
+    boolean hasSelectedToken(KeySelection selection) {
+        return selection.includesToken(tableId, token);
     }
 
     PartitionKey copyKey() {

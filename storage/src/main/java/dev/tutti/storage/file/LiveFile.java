@@ -40,9 +40,14 @@ public record LiveFile(SortedFile file, List<Discard> discards, List<DamagedBloc
     }
 
     /** Returns whether the summary admits a selected atom. */
-    boolean overlaps(KeySelection selection) {
-        return selection.includesStamp(file.getSummary().maxStamp())
-                && selection.getRanges().intersects(file.getRanges())
-                && file.getSummary().tables().stream().anyMatch(table -> selection.includesTable(table.tableId()));
+    public boolean overlaps(KeySelection selection) {
+        if (selection.includesStamp(file.getSummary().maxStamp())) {
+            for (FileSummary.TableSummary table : file.getSummary().tables()) {
+                if (selection.includesTable(table.tableId())) {
+                    return selection.getRanges().intersects(file.getRanges());
+                }
+            }
+        }
+        return false;
     }
 }

@@ -29,7 +29,13 @@ public final class WriteAheadLog {
 
         /** Runs when exactly the records below {@link #getDurablePosition} have been applied. */
         void onFrameApplied();
+
+        /** Returns how long the log waits after a frame with that much payload, so that background work keeps up. */
+        long computePauseNanos(int payloadBytes);
     }
+
+    /** A batch of this size takes no further record, which bounds its buffer and the time of one write. */
+    private static final int MAX_BATCH_BYTES = 1 << 20;
 
     /** Bounds the time for which a large batch holds the loop. */
     private static final int MAX_APPLIED_PER_TASK = 128;
@@ -63,6 +69,7 @@ public final class WriteAheadLog {
     private long durablePosition;
     private boolean endsWithRecords;
     private long backlogBytes;
+    private int backlogCount;
     private long syncCount;
 
     public WriteAheadLog(
@@ -80,13 +87,14 @@ public final class WriteAheadLog {
 
     /** Queues a record and returns its size. The log must not have been aborted. */
     public int append(LogRecord record, WriteCallback callback) {
-        Batch batch = openBatch == null ? beginBatch() : openBatch;
+        Batch batch = openBatch == null || openBatch.frame.length() >= MAX_BATCH_BYTES ? beginBatch() : openBatch;
         int start = batch.frame.length();
         record.writeTo(batch.frame);
         batch.records.add(record);
         batch.callbacks.add(callback);
         int recordBytes = batch.frame.length() - start;
         backlogBytes += recordBytes;
+        backlogCount++;
         return recordBytes;
     }
 
@@ -167,10 +175,18 @@ public final class WriteAheadLog {
                 .thenAccept(endPosition -> {
                     syncCount++;
                     backlogBytes -= payloadLength;
+                    backlogCount -= batch.records.size();
                     endsWithRecords = payloadLength > 0;
                     durablePosition = endPosition;
+                    pauseCommits(applier.computePauseNanos(payloadLength));
                     applyBatch(batch);
                 }));
+    }
+
+    private void pauseCommits(long pauseNanos) {
+        if (pauseNanos > 0) {
+            nextCommitNanos = loop.getClock().getMonotonicNanos() + Math.max(pauseNanos, minSyncIntervalNanos);
+        }
     }
 
     /** Returns the position after the frame, which is then durable. */
@@ -237,6 +253,10 @@ public final class WriteAheadLog {
     /** Returns the size of the records that are not durable yet. */
     public long getBacklogBytes() {
         return backlogBytes;
+    }
+
+    public int getBacklogCount() {
+        return backlogCount;
     }
 
     public long getSyncCount() {

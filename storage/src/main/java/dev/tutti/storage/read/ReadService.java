@@ -21,6 +21,8 @@ import dev.tutti.storage.task.StorageTasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Serves a read from the partition cache; else on the loop, from blocks that are in memory; else on a read thread.
@@ -40,6 +42,8 @@ public final class ReadService {
     private final int maxCachedPartitionBytes;
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private final PartitionReader loopReader;
+    private final RangeReader loopRangeReader;
+    private final int rangeCount;
     private final ArrayDeque<PartitionReader> idleDiskReaders = new ArrayDeque<>();
     private int pendingDiskReadCount;
     private long readCount;
@@ -55,17 +59,15 @@ public final class ReadService {
         long blockCacheBytes = (long) (settings.partitionCacheBytes() * BLOCK_CACHE_SHARE);
         cache = new PartitionCache(
                 settings.partitionCacheBytes() - blockCacheBytes, maxCachedPartitionBytes, settings.rangeCount());
-        loopReader =
-                new PartitionReader(new BlockCache(blockCacheBytes, settings.blockBytes()), maxCachedPartitionBytes);
+        rangeCount = settings.rangeCount();
+        var blockCache = new BlockCache(blockCacheBytes, settings.blockBytes());
+        loopReader = new PartitionReader(blockCache, maxCachedPartitionBytes);
+        loopRangeReader = new RangeReader(blockCache, rangeCount);
     }
 
     public void read(ReadCommand command, ReadCallback callback) {
         readCount++;
-        StorageException refusal = tasks.isStopped()
-                ? StorageTasks.createClosedException()
-                : damage.checkToken(command.key().token());
-        if (refusal != null) {
-            callback.onFailure(refusal);
+        if (!checkReadable(command, callback)) {
             return;
         }
         byte[] entry = cache.find(command.key());
@@ -76,6 +78,39 @@ public final class ReadService {
         cacheHitCount++;
         int rowsStart = PartitionCache.getRowsStart(entry);
         callback.onResult(builder.build(command, entry, rowsStart, PartitionCache.getRowsEnd(entry) - rowsStart));
+    }
+
+    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
+    public void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback) {
+        if (!checkReadable(command, callback)) {
+            return;
+        }
+        ReadResult result;
+        try {
+            result = loopRangeReader.read(command, rowLimit, catalog.getView());
+        } catch (WouldBlockException e) {
+            if (checkDiskCapacity(callback)) {
+                runOnReadThread(
+                        view -> new RangeReader(null, rangeCount).read(command, rowLimit, view),
+                        (_, _) -> {},
+                        callback);
+            }
+            return;
+        } catch (DamagedBlockException e) {
+            failRead(e, callback);
+            return;
+        }
+        callback.onResult(result);
+    }
+
+    private boolean checkReadable(ReadCommand command, ReadCallback callback) {
+        StorageException refusal = tasks.isStopped()
+                ? StorageTasks.createClosedException()
+                : damage.checkToken(command.key().token());
+        if (refusal != null) {
+            callback.onFailure(refusal);
+        }
+        return refusal == null;
     }
 
     private void readOnLoop(ReadCommand command, boolean isKnownWide, ReadCallback callback) {
@@ -108,43 +143,59 @@ public final class ReadService {
 
     private void readFromDisk(
             ReadCommand command, List<RowChunks> memtables, boolean isKnownWide, ReadCallback callback) {
-        if (pendingDiskReadCount >= MAX_PENDING_DISK_READ_COUNT) {
-            callback.onFailure(new StorageException(
-                    StorageException.Reason.OVERLOADED, pendingDiskReadCount + " reads are waiting for the disk"));
+        if (!checkDiskCapacity(callback)) {
             return;
         }
         diskReadCount++;
-        pendingDiskReadCount++;
-        View view = catalog.pin();
-        Memtable activeMemtable = view.memtables().getLast();
+        Memtable activeMemtable = catalog.getView().memtables().getLast();
         Object version = activeMemtable.getVersion(command.key());
         PartitionReader reader =
                 idleDiskReaders.isEmpty() ? new PartitionReader(null, maxCachedPartitionBytes) : idleDiskReaders.pop();
-        var read = tasks.runNow(WorkClass.READ, () -> reader.read(command, memtables, view.files(), isKnownWide));
-        tasks.getLoop().requireSuccess(read.handle((result, failure) -> {
-            boolean isUnchanged = catalog.isCurrent(view) && version.equals(activeMemtable.getVersion(command.key()));
-            if (failure == null && isUnchanged) {
-                reader.fillCache(cache, command.key());
-            }
-            releaseDiskReader(reader, view);
-            if (failure == null) {
-                callback.onResult(result);
-            } else if (Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
-                failRead(damagedBlock, callback);
-            } else {
-                throw new IllegalStateException("reading " + command.key() + " failed", failure);
-            }
-            return result;
-        }));
+        runOnReadThread(
+                view -> reader.read(command, memtables, view.files(), isKnownWide),
+                (view, hasSucceeded) -> {
+                    if (hasSucceeded
+                            && catalog.isCurrent(view)
+                            && version.equals(activeMemtable.getVersion(command.key()))) {
+                        reader.fillCache(cache, command.key());
+                    }
+                    blockCount += reader.takeBlockCount();
+                    if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
+                        idleDiskReaders.push(reader);
+                    }
+                },
+                callback);
     }
 
-    private void releaseDiskReader(PartitionReader reader, View view) {
-        pendingDiskReadCount--;
-        blockCount += reader.takeBlockCount();
-        catalog.unpin(view.files());
-        if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
-            idleDiskReaders.push(reader);
+    private boolean checkDiskCapacity(ReadCallback callback) {
+        if (pendingDiskReadCount < MAX_PENDING_DISK_READ_COUNT) {
+            return true;
         }
+        callback.onFailure(new StorageException(
+                StorageException.Reason.OVERLOADED, pendingDiskReadCount + " reads are waiting for the disk"));
+        return false;
+    }
+
+    /** @param finisher runs on the loop before callback, and is told whether read succeeded */
+    private void runOnReadThread(
+            Function<View, ReadResult> read, BiConsumer<View, Boolean> finisher, ReadCallback callback) {
+        pendingDiskReadCount++;
+        View view = catalog.pin();
+        tasks.getLoop()
+                .requireSuccess(tasks.runNow(WorkClass.READ, () -> read.apply(view))
+                        .handle((result, failure) -> {
+                            pendingDiskReadCount--;
+                            finisher.accept(view, failure == null);
+                            catalog.unpin(view.files());
+                            if (failure == null) {
+                                callback.onResult(result);
+                            } else if (Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
+                                failRead(damagedBlock, callback);
+                            } else {
+                                throw new IllegalStateException("a read failed on its thread", failure);
+                            }
+                            return result;
+                        }));
     }
 
     private void failRead(DamagedBlockException damagedBlock, ReadCallback callback) {

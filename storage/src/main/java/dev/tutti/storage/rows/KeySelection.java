@@ -20,18 +20,38 @@ public final class KeySelection {
     private final PartitionKey afterKey;
 
     public KeySelection(ScanRequest request, int rangeCount) {
-        Collection<Integer> tables = request.tableIds();
-        tableIds = tables == null
+        this(
+                sortTableIds(request.tableIds()),
+                request.ranges().get(0, rangeCount),
+                rangeCount,
+                request.minStampExclusive(),
+                request.afterKey() == null ? BEFORE_ALL : request.afterKey());
+    }
+
+    private KeySelection(
+            int @Nullable [] tableIds, BitSet ranges, int rangeCount, long minStampExclusive, PartitionKey afterKey) {
+        this.tableIds = tableIds;
+        this.ranges = ranges;
+        this.rangeCount = rangeCount;
+        this.minStampExclusive = minStampExclusive;
+        this.afterKey = afterKey;
+    }
+
+    private static int @Nullable [] sortTableIds(@Nullable Collection<Integer> tableIds) {
+        return tableIds == null
                 ? null
-                : tables.stream()
+                : tableIds.stream()
                         .mapToInt(Integer::intValue)
                         .sorted()
                         .distinct()
                         .toArray();
-        ranges = request.ranges().get(0, rangeCount);
-        this.rangeCount = rangeCount;
-        minStampExclusive = request.minStampExclusive();
-        afterKey = request.afterKey() == null ? BEFORE_ALL : request.afterKey();
+    }
+
+    /** Selects the partitions above afterKey in its table and range. */
+    public static KeySelection selectRangeAfter(PartitionKey afterKey, int rangeCount) {
+        var ranges = new BitSet(0);
+        ranges.set(Tokens.getRange(afterKey.token(), rangeCount));
+        return new KeySelection(new int[] {afterKey.tableId()}, ranges, rangeCount, ScanRequest.ALL_STAMPS, afterKey);
     }
 
     /** Selects every atom of the tables, or of all tables if tableIds is null. */
@@ -64,10 +84,12 @@ public final class KeySelection {
         return tableIds == null || Arrays.binarySearch(tableIds, tableId) >= 0;
     }
 
+    public boolean includesToken(int tableId, long token) {
+        return includesTable(tableId) && ranges.get(Tokens.getRange(token, rangeCount));
+    }
+
     public boolean includes(PartitionKey key) {
-        return includesTable(key.tableId())
-                && ranges.get(Tokens.getRange(key.token(), rangeCount))
-                && key.compareTo(afterKey) > 0;
+        return includesToken(key.tableId(), key.token()) && key.compareTo(afterKey) > 0;
     }
 
     /** Returns the least selected table and token at or above the given ones, with empty key bytes; or null. */

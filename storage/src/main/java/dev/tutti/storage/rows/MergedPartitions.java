@@ -70,6 +70,11 @@ public final class MergedPartitions implements PartitionIterator {
         return false;
     }
 
+    /** Returns the partition's rows with their shadowed atoms. Use it instead of {@link #nextRow}, not beside it. */
+    public RowIterator getUnfilteredRows() {
+        return rows;
+    }
+
     private boolean isUnshadowed(AtomCursor atom) {
         return atom.timestamp() > deletionTimestamp;
     }

@@ -1,0 +1,21 @@
+package dev.tutti.core.data;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a listing. It may have no live row.
+ *
+ * @param result the partition's first rows, or null if they have to be read separately
+ */
+public record ListedPartition(PartitionKey key, @Nullable ReadResult result) {
+    /** Returns what the partition counts toward a listing's row limit: its regular rows, and at least 1. */
+    public int countRows() {
+        int rowCount = 0;
+        if (result != null) {
+            for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
+                rowCount += row.isRegular() ? 1 : 0;
+            }
+        }
+        return Math.max(1, rowCount);
+    }
+}

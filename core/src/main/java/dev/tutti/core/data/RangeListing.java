@@ -1,0 +1,78 @@
+package dev.tutti.core.data;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Packs consecutive partitions of one range into a {@link ReadResult}, so that listings share the quorum, hedging and
+ * hash comparison of reads. Such a result has a boundary if the range may hold partitions after its last one.
+ *
+ * <pre>
+ * rows: (token (8), sized key bytes, has result (1), [read result])*
+ * </pre>
+ */
+public final class RangeListing {
+    private static final byte[] INCOMPLETE = {1};
+
+    private RangeListing() {}
+
+    public static void appendPartition(ListedPartition partition, ByteWriter output) {
+        ReadResult result = partition.result();
+        output.writeLong(partition.key().token())
+                .writeSizedBytes(partition.key().bytes())
+                .writeBoolean(result != null);
+        if (result != null) {
+            result.writeTo(output);
+        }
+    }
+
+    /** @param isIncomplete requires at least one partition */
+    public static ReadResult finish(ByteWriter partitions, boolean isIncomplete) {
+        return new ReadResult(partitions.toByteArray(), isIncomplete ? INCOMPLETE : null);
+    }
+
+    public static List<ListedPartition> decode(int tableId, ReadResult listing) {
+        var partitions = new ArrayList<ListedPartition>();
+        for (var input = new ByteReader(listing.rows()); input.hasRemaining(); ) {
+            var key = new PartitionKey(tableId, input.readLong(), input.readSizedBytes());
+            partitions.add(new ListedPartition(key, input.readBoolean() ? ReadResult.readFrom(input) : null));
+        }
+        return partitions;
+    }
+
+    /**
+     * Returns the union of replicas' listings, up to the first partition at which one of them stopped. A partition
+     * keeps its rows only if all listings agree on them; reading the others separately repairs them.
+     */
+    public static ReadResult merge(int tableId, List<ReadResult> listings) {
+        var answersByKey = new TreeMap<PartitionKey, List<ListedPartition>>();
+        var stopKeys = new ArrayList<PartitionKey>();
+        for (ReadResult listing : listings) {
+            List<ListedPartition> partitions = decode(tableId, listing);
+            partitions.forEach(partition -> answersByKey
+                    .computeIfAbsent(partition.key(), _ -> new ArrayList<>())
+                    .add(partition));
+            if (listing.boundary() != null) {
+                stopKeys.add(partitions.getLast().key());
+            }
+        }
+        var output = new ByteWriter();
+        var covered = stopKeys.isEmpty() ? answersByKey : answersByKey.headMap(Collections.min(stopKeys), true);
+        covered.forEach((key, answers) -> appendPartition(
+                answers.size() == listings.size() && haveSameRows(answers)
+                        ? answers.getFirst()
+                        : new ListedPartition(key, null),
+                output));
+        return finish(output, !stopKeys.isEmpty());
+    }
+
+    private static boolean haveSameRows(List<ListedPartition> answers) {
+        ReadResult first = Objects.requireNonNull(answers.getFirst().result());
+        return answers.stream().allMatch(answer -> first.hasSameContent(Objects.requireNonNull(answer.result())));
+    }
+}

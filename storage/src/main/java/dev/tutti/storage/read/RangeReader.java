@@ -1,0 +1,95 @@
+package dev.tutti.storage.read;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ListedPartition;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.catalog.View;
+import dev.tutti.storage.file.BlockCache;
+import dev.tutti.storage.file.FilePartition;
+import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.WouldBlockException;
+import dev.tutti.storage.rows.KeySelection;
+import dev.tutti.storage.rows.MergedPartitions;
+import dev.tutti.storage.rows.PartitionIterator;
+import dev.tutti.storage.rows.RowIterator;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists consecutive partitions of one range with their first rows, in one pass over memtables and files. Throws as
+ * {@link PartitionReader} does. Reusable; not thread-safe.
+ */
+final class RangeReader {
+    /** A listing ends with the partition that reaches this many examined rows. */
+    private static final int MAX_ROW_COUNT = 1024;
+
+    private final @Nullable BlockCache loopCache;
+    private final int rangeCount;
+    private final List<FilePartition.Opener> openers = new ArrayList<>();
+    private final ReadResultBuilder builder = new ReadResultBuilder();
+    private final ByteWriter output = new ByteWriter();
+    private int examinedRowCount;
+
+    /** @param loopCache null off the loop, where reads may block */
+    RangeReader(@Nullable BlockCache loopCache, int rangeCount) {
+        this.loopCache = loopCache;
+        this.rangeCount = rangeCount;
+    }
+
+    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
+    ReadResult read(ReadCommand command, int rowLimit, View view) {
+        MergedPartitions partitions = openPartitions(KeySelection.selectRangeAfter(command.key(), rangeCount), view);
+        output.clear();
+        examinedRowCount = 0;
+        int remainingCount = Math.min(rowLimit, MAX_ROW_COUNT);
+        for (PartitionKey key = partitions.nextPartition(); key != null; key = partitions.nextPartition()) {
+            int partitionRowLimit = Math.min(command.liveRowLimit(), remainingCount);
+            var partition = new ListedPartition(
+                    key, readRows(command.selectPartition(key, partitionRowLimit), partitions.getUnfilteredRows()));
+            RangeListing.appendPartition(partition, output);
+            remainingCount -= Math.max(1, builder.getLiveRowCount());
+            if (remainingCount <= 0
+                    || examinedRowCount >= MAX_ROW_COUNT
+                    || output.length() >= ReadResultBuilder.MAX_RESULT_BYTES) {
+                return RangeListing.finish(output, true);
+            }
+        }
+        return RangeListing.finish(output, false);
+    }
+
+    private MergedPartitions openPartitions(KeySelection selection, View view) {
+        var sources = new ArrayList<PartitionIterator>();
+        for (LiveFile file : view.files()) {
+            if (file.overlaps(selection)) {
+                if (openers.size() == sources.size()) {
+                    openers.add(new FilePartition.Opener(loopCache));
+                }
+                sources.add(openers.get(sources.size()).openScan(file, selection));
+            }
+        }
+        view.memtables().forEach(memtable -> sources.add(memtable.scan(selection)));
+        return new MergedPartitions(sources);
+    }
+
+    private ReadResult readRows(ReadCommand command, RowIterator rows) {
+        builder.begin(command);
+        while (rows.nextRow()) {
+            if (++examinedRowCount > 2 * MAX_ROW_COUNT && loopCache != null) {
+                throw new WouldBlockException();
+            }
+            RowCursor row = rows.getRow();
+            if (!row.isRegular()) {
+                builder.addHeaderRow(row);
+            } else if (!builder.addRegularRow(row)) {
+                break;
+            }
+        }
+        return builder.finish();
+    }
+}
