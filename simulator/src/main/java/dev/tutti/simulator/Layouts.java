@@ -4,6 +4,7 @@ import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.transfer.TransferSettings;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.storage.StorageSettings;
 import java.time.Duration;
@@ -16,6 +17,7 @@ public final class Layouts {
     private static final int MIN_GRACE_SECONDS = 2;
     private static final Duration MAX_CLOCK_OFFSET = Duration.ofMillis(400);
     private static final Duration DISK_LATENCY = Duration.ofMillis(1);
+    private static final Duration LONG_TRANSFER_TIMEOUT = Duration.ofSeconds(10);
 
     private Layouts() {}
 
@@ -65,7 +67,18 @@ public final class Layouts {
                 MAX_CLOCK_OFFSET.plusMillis(drawOne(random, 50, 400, 1_000)),
                 MAX_CLOCK_OFFSET,
                 tiny.auditPeriod(),
-                tiny.transfer());
+                drawTransferSettings(random));
+    }
+
+    /** Pages as small as one row split every partition, and a long timeout lets a transfer outlast the grace period. */
+    private static TransferSettings drawTransferSettings(RandomGenerator random) {
+        TransferSettings tiny = TransferSettings.TINY;
+        return new TransferSettings(
+                drawOne(random, 32, 128, tiny.pageBytes()),
+                drawOne(random, 1, tiny.minIngestBytes(), tiny.minIngestBytes()),
+                tiny.maxIngestBytes(),
+                tiny.maxSessionCount(),
+                random.nextInt(3) == 0 ? LONG_TRANSFER_TIMEOUT : tiny.timeout());
     }
 
     /** Returns a small cluster for scripted scenarios. */

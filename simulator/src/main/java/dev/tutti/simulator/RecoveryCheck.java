@@ -36,10 +36,11 @@ final class RecoveryCheck {
         this.workload = workload;
     }
 
-    /** Checks the one invariant that needs no recovery, unless a scan meets a damaged file. */
-    void checkWatermarks() {
+    /** Checks the invariants that need no recovery, unless a scan meets a damaged file. */
+    void checkCopies() {
         var _ = inspectReplicas(inspector -> {
             inspector.requireSoundWatermarks();
+            inspector.recordCopies(cluster.getHistory());
             return Optional.empty();
         });
     }

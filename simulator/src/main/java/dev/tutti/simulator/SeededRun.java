@@ -71,7 +71,7 @@ public final class SeededRun {
         for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
             simulation.runFor(INSPECTION_INTERVAL);
             if (inspectsReplicas) {
-                recovery.checkWatermarks();
+                recovery.checkCopies();
             }
         }
         LOGGER.info("healing");

@@ -32,6 +32,11 @@ public final class SimulatedNetwork {
             return new String(input.readSizedBytes(), StandardCharsets.UTF_8);
         }
 
+        /** Returns the id that an RPC request shares with its response. */
+        public long getRpcCallId() {
+            return new ByteReader(payload).readLong();
+        }
+
         public boolean isLocal() {
             return sender.address().equals(target.address());
         }

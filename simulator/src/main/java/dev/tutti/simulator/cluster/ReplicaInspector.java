@@ -15,7 +15,11 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.model.Operation;
+import dev.tutti.simulator.model.Operation.Span;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
@@ -23,10 +27,12 @@ import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A snapshot of what the storage of each node at the latest epoch holds, taken past the request path. */
@@ -89,21 +95,42 @@ public final class ReplicaInspector {
      */
     public void requireSoundWatermarks() {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
-            int keyspaceId = getTable(key).keyspaceId();
-            int range = Tokens.getRange(key.token(), metadata.getRangeCount());
-            var watermarksByNodeId = new TreeMap<Integer, Long>();
-            for (SimulatedNode node : nodes) {
-                Convergence convergence = node.getDataNode()
-                        .getShard(range % node.getShardCount())
-                        .convergence();
-                if (getReplicas(key).isCurrent(node.getNodeId())
-                        && convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
-                    watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));
-                }
-            }
+            SortedMap<Integer, Long> watermarksByNodeId = findReadyReplicas(key);
             watermarksByNodeId.forEach((sourceId, watermark) ->
                     watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId)));
         }
+    }
+
+    /** Records each copy that answers reads as if a client had read it at ONE, for the history's check. */
+    public void recordCopies(History history) {
+        for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
+            var recordedCopies = new HashSet<List<Atom>>();
+            for (int nodeId : findReadyReplicas(key).keySet()) {
+                List<Atom> atoms = getLiveAtoms(key, nodeId);
+                if (recordedCopies.add(atoms)) {
+                    String storage =
+                            "the storage of " + metadata.requireNode(nodeId).address();
+                    Span span = history.beginSpan(storage, ConsistencyLevel.ONE).get();
+                    history.add(new Operation.Read(key, span, _ -> true, nowSeconds, atoms, false));
+                }
+            }
+        }
+    }
+
+    /** Returns the range watermark of each current replica that answers reads, by node id. */
+    private SortedMap<Integer, Long> findReadyReplicas(PartitionKey key) {
+        int keyspaceId = getTable(key).keyspaceId();
+        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+        var watermarksByNodeId = new TreeMap<Integer, Long>();
+        for (SimulatedNode node : nodes) {
+            Convergence convergence =
+                    node.getDataNode().getShard(range % node.getShardCount()).convergence();
+            if (getReplicas(key).isCurrent(node.getNodeId())
+                    && convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
+                watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));
+            }
+        }
+        return watermarksByNodeId;
     }
 
     private void requireRepaired(PartitionKey key, int sourceId, long watermark, int nodeId) {

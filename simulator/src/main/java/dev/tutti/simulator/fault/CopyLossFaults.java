@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 final class CopyLossFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyLossFaults.class);
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
+    private static final String LOG_SUFFIX = ".wal";
+    private static final int MAX_LOG_FLIP_COUNT = 32;
 
     private record Backup(SimulatedNode node, long diskId, SimulatedDisk.Image image) {}
 
@@ -106,20 +108,37 @@ final class CopyLossFaults {
         awaitRecovery();
     }
 
-    /** Nothing bounds the time until damage is found, so the first victim stays the only one for the whole run. */
     void flipBit() {
+        selectCorruptNode()
+                .ifPresent(node -> flipBit(node, node.getMachine().getDisk().listFiles()));
+    }
+
+    /** Damages the log and restarts the node, since a log is read only then, and a flush soon discards it. */
+    void damageLog() {
+        selectCorruptNode().ifPresent(node -> {
+            List<Path> segments = node.getMachine().getDisk().listFiles().stream()
+                    .filter(file -> file.toString().endsWith(LOG_SUFFIX))
+                    .toList();
+            for (int count = random.nextInt(MAX_LOG_FLIP_COUNT); count >= 0; count--) {
+                flipBit(node, segments);
+            }
+            node.getMachine().killProcess();
+        });
+    }
+
+    /** Nothing bounds the time until damage is found, so the first victim stays the only one for the whole run. */
+    private Optional<SimulatedNode> selectCorruptNode() {
         if (corruptNode == null) {
             corruptNode = drawVictim().orElse(null);
         }
-        SimulatedNode node = corruptNode;
-        if (node == null) {
+        return Optional.ofNullable(corruptNode).filter(node -> node.findMember() != null);
+    }
+
+    private void flipBit(SimulatedNode node, List<Path> files) {
+        if (files.isEmpty()) {
             return;
         }
         SimulatedDisk disk = node.getMachine().getDisk();
-        List<Path> files = disk.listFiles();
-        if (files.isEmpty() || node.findMember() == null) {
-            return;
-        }
         Path file = files.get(random.nextInt(files.size()));
         byte[] content = disk.readFile(file);
         int usedLength = content.length;

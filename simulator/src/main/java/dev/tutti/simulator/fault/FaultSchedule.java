@@ -3,9 +3,11 @@ package dev.tutti.simulator.fault;
 import dev.tutti.core.simulation.NetworkConditions;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -44,26 +46,34 @@ public final class FaultSchedule {
         var operator = isRedundant
                 ? new OperatorActions(cluster, MIN_REDUNDANT_NODE_COUNT, MIN_REDUNDANT_REPLICATION_FACTOR)
                 : new OperatorActions(cluster, 1, 1);
-        enabledFaults.add(operator::compactNode);
+        enabledFaults.add(atServingNode(operator::compactNode));
         enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
         var selective = new SelectiveNetworkFaults(cluster, timer);
         enableSome(selective::dropTraffic, selective::dropTraffic, selective::delayTraffic, selective::delayTraffic);
         enableSome(faults::killNode, faults::stopNodeGracefully, faults::cutNodePower, faults::cutPowerDuringDiskTask);
         enableSome(faults::cutRackPower, faults::cutAllPower);
         enableSome(faults::slowDisk, faults::fillDisk, faults::failSync, faults::skewClock);
-        enableSome(operator::flushNode, operator::repairNode, operator::changeGracePeriod);
+        enableSome(
+                operator::flushNode,
+                operator::repairNode,
+                atServingNode(operator::auditNode),
+                operator::changeGracePeriod);
         enableSome(operator::joinNodes, operator::decommissionNode, operator::cancelDecommission);
         enableSome(operator::changeReplicationFactor);
+        var compound = new CompoundFaults(cluster, timer, faults, selective, operator);
         enableSome(
-                combine(selective::withholdMetadata, operator::changeReplicationFactor),
-                combine(selective::withholdMetadata, operator::joinNodes));
+                atServingNode(compound::moveRangesPastStaleNode),
+                atServingNode(compound::moveRangesPastStaleNode),
+                atServingNode(compound::moveRangesPastLaggingReplica),
+                atServingNode(compound::purgeDuringTransfer),
+                compound::sealDuringSlowWrites);
         if (random.nextInt(3) == 0) {
             enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
         }
         losses = new CopyLossFaults(cluster, timer, supervisor, operator);
         if (isRedundant) {
             enableSome(losses::backUpDisk);
-            enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit);
+            enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
         }
         scheduleFault();
@@ -81,11 +91,8 @@ public final class FaultSchedule {
         return losses.restoreBackup();
     }
 
-    private static Runnable combine(Runnable first, Runnable second) {
-        return () -> {
-            first.run();
-            second.run();
-        };
+    private Runnable atServingNode(Consumer<SimulatedNode> fault) {
+        return () -> cluster.drawNode(SimulatedNode::isServing).ifPresent(fault);
     }
 
     private void enableSome(Runnable... faults) {

@@ -32,6 +32,14 @@ final class FaultTimer {
         simulation.schedule(isHealed ? (long) MIN_DURATION_NANOS : delayNanos, () -> runIfPending(action));
     }
 
+    void runUnlessHealed(long delayNanos, Runnable action) {
+        simulation.schedule(delayNanos, () -> {
+            if (!isHealed) {
+                action.run();
+            }
+        });
+    }
+
     void heal() {
         isHealed = true;
         List.copyOf(pendingActions).forEach(this::runIfPending);

@@ -119,13 +119,16 @@ final class OperatorActions {
         runCommand("flushing", DataNode::flush);
     }
 
-    void compactNode() {
-        runCommand("compacting", DataNode::compact);
+    void repairNode() {
+        runCommand("repairing", dataNode -> dataNode.repair(false));
     }
 
-    void repairNode() {
-        boolean isFull = random.nextBoolean();
-        runCommand(isFull ? "auditing" : "repairing", dataNode -> dataNode.repair(isFull));
+    void auditNode(SimulatedNode node) {
+        runCommand(node, "auditing", dataNode -> dataNode.repair(true));
+    }
+
+    void compactNode(SimulatedNode node) {
+        runCommand(node, "compacting", DataNode::compact);
     }
 
     private String drawTable() {
@@ -137,10 +140,13 @@ final class OperatorActions {
     }
 
     private void runCommand(String description, Function<DataNode, CompletableFuture<?>> command) {
-        cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> {
-            LOGGER.info("{} at {}", description, node);
-            logOutcome(description, node.call(command));
-        });
+        cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> runCommand(node, description, command));
+    }
+
+    private static void runCommand(
+            SimulatedNode node, String description, Function<DataNode, CompletableFuture<?>> command) {
+        LOGGER.info("{} at {}", description, node);
+        logOutcome(description, node.call(command));
     }
 
     private static void logOutcome(String description, CompletableFuture<?> outcome) {

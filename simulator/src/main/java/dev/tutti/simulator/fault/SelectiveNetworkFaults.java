@@ -3,11 +3,15 @@ package dev.tutti.simulator.fault;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
+import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,40 +27,50 @@ final class SelectiveNetworkFaults {
     private enum Traffic {
         WRITES,
         READS,
-        /** Rounds, transfers and hints. */
-        BACKGROUND,
+        /** The comparison of replicas' totals and watermarks. */
+        ROUNDS,
+        /** Pulls of every purpose, and hints. */
+        TRANSFERS,
         /** Gossip, Paxos and admission. */
         CONTROL,
         /** The spreading of decided epochs. */
         METADATA;
 
-        static Traffic of(Message message) {
+        static Traffic of(Message message, String rpcMethod) {
             if (message.target().shard() == Endpoint.CONTROL_SHARD) {
-                return message.getRpcMethod().startsWith("metadata.") ? METADATA : CONTROL;
+                return rpcMethod.startsWith("metadata.") ? METADATA : CONTROL;
             }
             return switch (message.type()) {
                 case WRITE_REQUEST, WRITE_RESPONSE -> WRITES;
                 case READ_REQUEST, READ_RESPONSE -> READS;
-                case RPC_REQUEST, RPC_RESPONSE -> BACKGROUND;
+                case RPC_REQUEST, RPC_RESPONSE -> rpcMethod.startsWith("round") ? ROUNDS : TRANSFERS;
             };
         }
     }
 
     /** @param maxDelay zero to drop the messages */
-    private record Rule(Traffic traffic, List<String> senders, List<String> targets, Duration maxDelay) {
-        boolean matches(Message message) {
-            return Traffic.of(message) == traffic
+    private record Rule(
+            Traffic traffic, List<String> senders, List<String> targets, Duration minDelay, Duration maxDelay) {
+        static Rule drop(Traffic traffic, List<String> senders, List<String> targets) {
+            return new Rule(traffic, senders, targets, Duration.ZERO, Duration.ZERO);
+        }
+
+        boolean matches(Message message, Traffic messageTraffic) {
+            return messageTraffic == traffic
                     && !message.isLocal()
                     && senders.contains(message.sender().address())
                     && targets.contains(message.target().address());
         }
     }
 
+    private record Call(Endpoint caller, long id) {}
+
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<Rule> rules = new ArrayList<>();
+    private final Map<Call, String> methodsByCall = new HashMap<>();
 
     SelectiveNetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
@@ -74,21 +88,47 @@ final class SelectiveNetworkFaults {
         addRule(Duration.ofMillis(random.nextInt(1, MAX_DELAY_MILLIS)));
     }
 
-    /** Keeps one node from learning new epochs while it stays alive and coordinates, and loses some of its writes. */
-    void withholdMetadata() {
-        cluster.drawNode(SimulatedNode::isServing).ifPresent(node -> {
-            List<String> addresses = List.of(node.getAddress());
-            List<String> allAddresses = cluster.drawAddresses(1);
-            applyRules(
-                    new Rule(Traffic.METADATA, addresses, allAddresses, Duration.ZERO),
-                    new Rule(Traffic.METADATA, allAddresses, addresses, Duration.ZERO),
-                    new Rule(Traffic.WRITES, addresses, cluster.drawAddresses(0.3), Duration.ZERO));
-        });
+    /** Keeps node from learning new epochs while it stays alive and coordinates, and loses some of its writes. */
+    void withholdMetadata(SimulatedNode node) {
+        List<String> addresses = List.of(node.getAddress());
+        List<String> allAddresses = cluster.drawAddresses(1);
+        applyRules(
+                Rule.drop(Traffic.METADATA, addresses, allAddresses),
+                Rule.drop(Traffic.METADATA, allAddresses, addresses),
+                Rule.drop(Traffic.WRITES, addresses, cluster.drawAddresses(0.3)));
+    }
+
+    /** Keeps writes and repair from node, which stays alive and answers reads. */
+    void withholdData(SimulatedNode node) {
+        List<String> addresses = List.of(node.getAddress());
+        List<String> allAddresses = cluster.drawAddresses(1);
+        applyRules(
+                Rule.drop(Traffic.WRITES, allAddresses, addresses), Rule.drop(Traffic.ROUNDS, addresses, allAddresses));
+    }
+
+    /** Makes writes arrive around the seal of their stamp, so that some replicas admit them and others refuse them. */
+    void delayWritesToSeal() {
+        ConvergenceSettings settings = cluster.getLayout().settings().convergence();
+        List<String> allAddresses = cluster.drawAddresses(1);
+        applyRules(new Rule(
+                Traffic.WRITES,
+                allAddresses,
+                allAddresses,
+                settings.sealMargin(),
+                settings.sealMargin().plus(settings.tickInterval().multipliedBy(2))));
+    }
+
+    /** Delays the pages of transfers into node for up to their timeout. */
+    void delayTransfers(SimulatedNode node) {
+        Duration timeout =
+                cluster.getLayout().settings().convergence().transfer().timeout();
+        applyRules(new Rule(
+                Traffic.TRANSFERS, cluster.drawAddresses(1), List.of(node.getAddress()), Duration.ZERO, timeout));
     }
 
     private void addRule(Duration maxDelay) {
         Traffic traffic = Traffic.values()[random.nextInt(Traffic.values().length)];
-        applyRules(new Rule(traffic, drawAddresses(), drawAddresses(), maxDelay));
+        applyRules(new Rule(traffic, drawAddresses(), drawAddresses(), Duration.ZERO, maxDelay));
     }
 
     private void applyRules(Rule... newRules) {
@@ -105,12 +145,29 @@ final class SelectiveNetworkFaults {
         return cluster.drawAddresses(random.nextBoolean() ? 1 : 0.5);
     }
 
+    /** A response does not name its method, so the method of each request is kept until its response passes. */
+    private String findRpcMethod(Message message) {
+        return switch (message.type()) {
+            case RPC_REQUEST -> {
+                String method = message.getRpcMethod();
+                methodsByCall.put(new Call(message.sender(), message.getRpcCallId()), method);
+                yield method;
+            }
+            case RPC_RESPONSE ->
+                Objects.requireNonNullElse(
+                        methodsByCall.remove(new Call(message.target(), message.getRpcCallId())), "");
+            default -> "";
+        };
+    }
+
     private boolean intercept(Message message) {
+        Traffic traffic = Traffic.of(message, findRpcMethod(message));
         for (Rule rule : rules) {
-            if (rule.matches(message)) {
+            if (rule.matches(message, traffic)) {
                 if (rule.maxDelay().isPositive()) {
-                    cluster.getSimulation()
-                            .schedule(random.nextLong(rule.maxDelay().toNanos()), () -> network.deliver(message));
+                    long delayNanos = random.nextLong(
+                            rule.minDelay().toNanos(), rule.maxDelay().toNanos());
+                    cluster.getSimulation().schedule(delayNanos, () -> network.deliver(message));
                 }
                 return true;
             }
