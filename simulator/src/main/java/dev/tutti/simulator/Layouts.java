@@ -32,7 +32,7 @@ public final class Layouts {
                 drawKibibytes(random, 1, 64),
                 drawOne(random, 64, 256, 4_096),
                 drawKibibytes(random, 16, 32, 64),
-                drawKibibytes(random, 128, 512),
+                drawKibibytes(random, 128, 512, 4_096),
                 drawKibibytes(random, 4, 64, 64),
                 drawOne(random, 0, 800_000, 5_000_000),
                 drawKibibytes(random, 0, 4),
@@ -76,7 +76,10 @@ public final class Layouts {
         return new TransferSettings(
                 drawOne(random, 32, 128, tiny.pageBytes()),
                 drawOne(random, 1, tiny.minIngestBytes(), tiny.minIngestBytes()),
+                drawOne(random, 0, tiny.maxLoggedBytes()),
                 tiny.maxIngestBytes(),
+                tiny.maxMessageBytes(),
+                drawOne(random, tiny.maxRangeCount(), TransferSettings.DEFAULT.maxRangeCount()),
                 tiny.maxSessionCount(),
                 random.nextInt(3) == 0 ? LONG_TRANSFER_TIMEOUT : tiny.timeout());
     }

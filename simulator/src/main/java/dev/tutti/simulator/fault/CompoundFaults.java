@@ -1,5 +1,6 @@
 package dev.tutti.simulator.fault;
 
+import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.util.random.RandomGenerator;
@@ -8,8 +9,9 @@ import java.util.random.RandomGenerator;
 final class CompoundFaults {
     private static final long MAX_LAG_NANOS = 1_000_000_000;
     private static final long COMPACTION_INTERVAL_NANOS = 1_000_000_000;
-    private static final int COMPACTION_COUNT = 10;
+    private static final int COMPACTION_COUNT = 12;
 
+    private final Simulation simulation;
     private final FaultTimer timer;
     private final TransientFaults faults;
     private final SelectiveNetworkFaults network;
@@ -22,11 +24,12 @@ final class CompoundFaults {
             TransientFaults faults,
             SelectiveNetworkFaults network,
             OperatorActions operator) {
+        simulation = cluster.getSimulation();
         this.timer = timer;
         this.faults = faults;
         this.network = network;
         this.operator = operator;
-        random = cluster.getSimulation().createRandom();
+        random = simulation.createRandom();
     }
 
     /** The node coordinates by the placement from before the move. */
@@ -46,7 +49,7 @@ final class CompoundFaults {
         network.delayTransfers(node);
         operator.auditNode(node);
         for (int index = 1; index <= COMPACTION_COUNT; index++) {
-            timer.runUnlessHealed(index * COMPACTION_INTERVAL_NANOS, () -> {
+            simulation.schedule(index * COMPACTION_INTERVAL_NANOS, () -> {
                 if (node.isServing()) {
                     operator.compactNode(node);
                 }
@@ -57,7 +60,7 @@ final class CompoundFaults {
     /** A replica seals writes that it has admitted and that are not durable yet. */
     void sealDuringSlowWrites() {
         network.delayWritesToSeal();
-        faults.slowDisk();
+        faults.slowManyDisks();
     }
 
     private void moveRanges() {

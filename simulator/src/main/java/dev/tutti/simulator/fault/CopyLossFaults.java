@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -141,13 +142,13 @@ final class CopyLossFaults {
         SimulatedDisk disk = node.getMachine().getDisk();
         Path file = files.get(random.nextInt(files.size()));
         byte[] content = disk.readFile(file);
-        int usedLength = content.length;
-        while (usedLength > 0 && content[usedLength - 1] == 0) {
-            usedLength--;
-        }
-        if (usedLength > 0) {
-            int position = random.nextInt(usedLength);
-            LOGGER.info("flipping a bit at {} of {} bytes in {} of {}", position, usedLength, file, node);
+        // Most zeros are padding or preallocated space.
+        int[] positions = IntStream.range(0, content.length)
+                .filter(index -> content[index] != 0)
+                .toArray();
+        if (positions.length > 0) {
+            int position = positions[random.nextInt(positions.length)];
+            LOGGER.info("flipping a bit at {} of {} bytes in {} of {}", position, content.length, file, node);
             supervisor.allowCorruption(node);
             disk.flipBit(file, position);
         }

@@ -32,6 +32,10 @@ final class FaultTimer {
         simulation.schedule(isHealed ? (long) MIN_DURATION_NANOS : delayNanos, () -> runIfPending(action));
     }
 
+    void runAtHeal(Runnable action) {
+        pendingActions.add(action);
+    }
+
     void runUnlessHealed(long delayNanos, Runnable action) {
         simulation.schedule(delayNanos, () -> {
             if (!isHealed) {

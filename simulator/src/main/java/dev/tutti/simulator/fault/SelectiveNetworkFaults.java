@@ -118,12 +118,15 @@ final class SelectiveNetworkFaults {
                 settings.sealMargin().plus(settings.tickInterval().multipliedBy(2))));
     }
 
-    /** Delays the pages of transfers into node for up to their timeout. */
+    /** Delays the pages of transfers into node by most of their timeout, until the run heals. */
     void delayTransfers(SimulatedNode node) {
         Duration timeout =
                 cluster.getLayout().settings().convergence().transfer().timeout();
-        applyRules(new Rule(
-                Traffic.TRANSFERS, cluster.drawAddresses(1), List.of(node.getAddress()), Duration.ZERO, timeout));
+        var rule = new Rule(
+                Traffic.TRANSFERS, cluster.drawAddresses(1), List.of(node.getAddress()), timeout.dividedBy(2), timeout);
+        LOGGER.info("applying {}", rule);
+        rules.add(rule);
+        timer.runAtHeal(() -> rules.remove(rule));
     }
 
     private void addRule(Duration maxDelay) {

@@ -131,13 +131,24 @@ final class TransientFaults {
     }
 
     void slowDisk() {
-        injectAtRunningNode("slowing the disk of", node -> {
-            SimulatedProcess process = node.getProcess();
-            process.setMaxDiskLatencyNanos(
-                    Duration.ofMillis(random.nextInt(20, 1_000)).toNanos());
-            timer.runLater(() -> process.setMaxDiskLatencyNanos(
-                    cluster.getLayout().maxDiskLatency().toNanos()));
-        });
+        injectAtRunningNode(
+                "slowing the disk of", node -> slowDisk(node, Duration.ofMillis(random.nextInt(20, 1_000))));
+    }
+
+    /** Makes the disks of about half of the nodes take about as long as a tick of anti-entropy. */
+    void slowManyDisks() {
+        Duration tickInterval = cluster.getLayout().settings().convergence().tickInterval();
+        for (SimulatedNode node : cluster.listNodes(node -> node.isRunning() && random.nextBoolean())) {
+            LOGGER.info("slowing the disk of {}", node);
+            slowDisk(node, tickInterval.multipliedBy(2));
+        }
+    }
+
+    private void slowDisk(SimulatedNode node, Duration maxLatency) {
+        SimulatedProcess process = node.getProcess();
+        process.setMaxDiskLatencyNanos(maxLatency.toNanos());
+        timer.runLater(() -> process.setMaxDiskLatencyNanos(
+                cluster.getLayout().maxDiskLatency().toNanos()));
     }
 
     void fillDisk() {
