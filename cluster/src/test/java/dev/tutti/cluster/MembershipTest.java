@@ -182,6 +182,24 @@ class MembershipTest {
                 .isTrue();
     }
 
+    @Test
+    void survivesLossOfOneDiskAfterDecommissionDuringOutageOfTwoNodes() {
+        TestCluster cluster = TestCluster.start(4);
+        Node survivor = cluster.get(0);
+        survivor.propose(createKeyspace("music", 3));
+        Node leaver = cluster.getAcceptors(survivor).get(1);
+        List<Node> absent = cluster.select(node -> !node.equals(survivor) && !node.equals(leaver));
+        absent.forEach(node -> node.machine.losePower());
+        cluster.runForSeconds(15);
+        survivor.propose(new RingChange.Decommission(leaver.getId()));
+        absent.forEach(Node::start);
+        cluster.runForSeconds(10);
+
+        wipe(survivor).start(cluster.getSeeds(), survivor.getAddress());
+
+        cluster.waitUntil(TIMEOUT, survivor::isServing);
+    }
+
     /** The delays pause the seed before it gets the request, and in each step between that and the decision. */
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 5, 20, 50, 90})

@@ -54,6 +54,7 @@ public final class DepartureCompleter {
         return metadata.getAcceptorIds().contains(context.localNodeId())
                 && metadata.getNodes().stream()
                         .anyMatch(node -> node.state() == NodeState.LEAVING
+                                && !metadata.getAcceptorIds().contains(node.id())
                                 && metadata.countRanges(replicas -> replicas.isMember(node.id())) == 0);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tutti.cluster.placement;
 
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -8,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Chooses one, three or five acceptors: spread over racks first, then live, then already in office. Deterministic. */
 public final class AcceptorSelector {
@@ -22,13 +24,36 @@ public final class AcceptorSelector {
         List<NodeInfo> candidates =
                 members.stream().filter(node -> node.state().isPlaceable()).toList();
         List<NodeInfo> selected = selectAmong(candidates, incumbentIds, isDown);
-        List<NodeInfo> liveCandidates =
-                candidates.stream().filter(isDown.negate()).toList();
-        // An epoch whose acceptors have no live majority could never be followed by another.
-        if (2 * selected.stream().filter(isDown).count() > selected.size() && !liveCandidates.isEmpty()) {
-            selected = selectAmong(liveCandidates, incumbentIds, isDown);
+        if (2 * selected.stream().filter(isDown).count() > selected.size()) {
+            selected = selectLiveMajority(members, selected, incumbentIds, isDown);
         }
         return selected.stream().map(NodeInfo::id).sorted().toList();
+    }
+
+    /**
+     * An epoch whose acceptors have no live majority could not be followed by another. Leaving acceptors stay in office
+     * for that, and an outage never reduces the acceptors to one, whose disk would then hold the only votes.
+     */
+    private static List<NodeInfo> selectLiveMajority(
+            Collection<NodeInfo> members,
+            List<NodeInfo> preferred,
+            List<Integer> incumbentIds,
+            Predicate<NodeInfo> isDown) {
+        List<NodeInfo> liveNodes = members.stream()
+                .filter(node -> node.state().isPlaceable()
+                        || (node.state() == NodeState.LEAVING && incumbentIds.contains(node.id())))
+                .filter(isDown.negate())
+                .toList();
+        return switch (liveNodes.size()) {
+            case 0 -> preferred;
+            case 1 -> incumbentIds.size() == 1 ? liveNodes : preferred;
+            case 2 ->
+                Stream.concat(
+                                liveNodes.stream(),
+                                preferred.stream().filter(isDown).limit(1))
+                        .toList();
+            default -> selectAmong(liveNodes, incumbentIds, isDown);
+        };
     }
 
     private static List<NodeInfo> selectAmong(
