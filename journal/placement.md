@@ -41,9 +41,22 @@ Movement is 1.00 times the minimum in every measured layout but two racks (1,188
   so load only some of its shards. Ranges of one old run are interchangeable, so sorting their new lists fixes that at
   no cost in balance or movement.
 
-## Open
+## Churn
 
-Peers and tokens still grow with every change: after all 150 nodes have been exchanged one by one, by joining and
-decommissioning, a node has 70 peers and 73 tokens. Planning in units of four ranges would cap that near 40 and 20
-within the 5% tolerance, but the unit would have to shrink as the cluster grows, and each such step would move more than
-the minimum. It has not been built.
+After all 150 nodes had been exchanged one by one, by joining and decommissioning, a node had 70 peers of 100 possible.
+Its ranges were also scattered over its shards, of which each of 8 should have 10.25.
+A change fixes how many ranges each node gives and takes, but not which, so
+`PlacementRefiner` swaps positions by local search at no cost in movement or balance.
+
+| Cost function | Peers, mean (max) | Busiest of 8 shards, mean (max) | Tokens, mean |
+|---|---|---|---|
+| None | 70.1 (82) | not measured | 72.9 |
+| Square root of each pair's shared ranges | 24.4 (34) | 14.2 (20) | 67.1 |
+| The same, after three turnovers | 24.0 (36) | | 81.7 |
+| Plus 1/64 of a new peer per range already on the shard | 24.9 (34) | 12.7 (17) | 69.4 |
+| 1/16 | 24.4 (36) | 12.0 (14) | 70.8 |
+| 1/4 (chosen) | 24.7 (35) | 11.4 (13) | 65.8 |
+
+Tokens still reach one per range, 12,288 in all, a third of what 150 Cassandra nodes with 256 each advertise. Only
+planning in units of several ranges would cap them. The unit would have to shrink as the cluster grows, and each such
+step would move more than the minimum. It has not been built.

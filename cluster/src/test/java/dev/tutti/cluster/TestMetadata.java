@@ -39,7 +39,7 @@ public final class TestMetadata {
     }
 
     public static RingChange.Candidate createCandidate(int number, int rack) {
-        return new RingChange.Candidate("node" + number, "rack" + rack, 2, number);
+        return new RingChange.Candidate("node" + number, "rack" + rack, 8, number);
     }
 
     public static ClusterMetadata apply(ClusterMetadata base, MetadataChange... changes) {

@@ -19,8 +19,6 @@ final class BandBalancer {
     /** Fewer chunks mean fewer peers and tokens; more spread a dead node's load and its rebuild over more peers. */
     private static final int CHUNKS_PER_NODE = 4;
 
-    private record Position(int range, int slot) {}
-
     private final int[][] lists;
     private final RackRule rule;
     private final int firstSlot;

@@ -1,8 +1,8 @@
 package dev.tutti.cluster.placement;
 
-import dev.tutti.cluster.metadata.NodeInfo;
 import static dev.tutti.cluster.placement.RackRule.VACANT;
 
+import dev.tutti.cluster.metadata.NodeInfo;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -66,8 +66,9 @@ final class PlacementRefiner {
 
     private boolean runPass() {
         var moved = new ArrayList<Position>();
-        List<List<Position>> retainedByNode =
-                Arrays.stream(sharedCounts).<List<Position>>map(_ -> new ArrayList<>()).toList();
+        List<List<Position>> retainedByNode = Arrays.stream(sharedCounts)
+                .<List<Position>>map(_ -> new ArrayList<>())
+                .toList();
         for (int range = 0; range < lists.length; range++) {
             for (int slot = 0; slot < slotLimit; slot++) {
                 int node = lists[range][slot];

@@ -36,7 +36,11 @@ public final class RingPlanner {
         Arrays.setAll(lists, range -> convertToIndexes(base.get(range), nodeIds, slotCount));
 
         var rule = new RackRule(nodes, slotCount);
+        int[][] baseLists = Arrays.stream(lists).map(int[]::clone).toArray(int[][]::new);
         new BandBalancer(lists, rule, nodes.size(), 0, baseSlotCount).balance();
+        if (base.get(0).length > 0) {
+            new PlacementRefiner(lists, baseLists, rule, nodes, baseSlotCount).refine();
+        }
         groupEqualLists(lists, base);
         int slotLimit = baseSlotCount;
         for (int factor : factors.headSet(baseSlotCount).reversed()) {

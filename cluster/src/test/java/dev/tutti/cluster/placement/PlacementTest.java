@@ -14,8 +14,11 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -108,6 +111,8 @@ class PlacementTest {
         }
 
         assertBalanced("turned over", metadata, 0.05);
+        assertThat(summarizePeerCounts(metadata).getMax()).isLessThanOrEqualTo(40);
+        assertThat(findMaxShardLoad(metadata)).isLessThanOrEqualTo(14);
     }
 
     @Test
@@ -205,6 +210,16 @@ class PlacementTest {
                         .distinct()
                         .count())
                 .summaryStatistics();
+    }
+
+    private static int findMaxShardLoad(ClusterMetadata metadata) {
+        var loads = new HashMap<Endpoint, Integer>();
+        for (int range = 0; range < RANGE_COUNT; range++) {
+            for (int nodeId : metadata.getReplicaSet(1, range).current()) {
+                loads.merge(metadata.getEndpoint(nodeId, range), 1, Integer::sum);
+            }
+        }
+        return Collections.max(loads.values());
     }
 
     private static IntSummaryStatistics summarizeTokenCounts(ClusterMetadata metadata) {
