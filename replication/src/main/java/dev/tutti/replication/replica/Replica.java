@@ -88,7 +88,10 @@ public final class Replica {
     private @Nullable TableMetadata checkFence(Fence fence, PartitionKey key, int range, ReplicaResponder responder) {
         ClusterMetadata metadata = shard.metadata().get();
         TableMetadata table = metadata.getTable(key.tableId());
-        if (table != null && metadata.getReplicaSet(table.keyspaceId(), range).version() == fence.version()) {
+        // Equal epochs imply equal versions, and spare the lookup its cache misses.
+        if (table != null
+                && (fence.epoch() == metadata.getEpoch()
+                        || metadata.getReplicaSet(table.keyspaceId(), range).version() == fence.version())) {
             return table;
         }
         boolean isCoordinatorBehind = fence.epoch() < metadata.getEpoch();

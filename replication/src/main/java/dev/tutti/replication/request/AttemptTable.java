@@ -4,7 +4,6 @@ import dev.tutti.core.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class AttemptTable {
     private final EventLoop loop;
-    private final Long2ObjectHashMap<Attempt> attempts = new Long2ObjectHashMap<>();
+    private final SequenceTable<Attempt> attempts;
     private final List<Deadline> deadlines;
-
-    /** Starts at a random value, so that a response to an earlier start of this node matches no attempt. */
-    private long nextId;
 
     AttemptTable(EventLoop loop, long timeoutNanos, LongSupplier hedgeDelayNanos) {
         this.loop = loop;
-        nextId = loop.getRandom().nextLong();
+        // Ids start at a random value, so that a response to an earlier start of this node matches no attempt.
+        attempts = new SequenceTable<>(loop.getRandom().nextLong(Long.MAX_VALUE / 2));
         deadlines = List.of(
                 new Deadline(hedgeDelayNanos, attempt -> attempt.hedge(false)),
                 new Deadline(() -> timeoutNanos / 8, Attempt::handleOverdue),
@@ -30,11 +27,10 @@ final class AttemptTable {
 
     /** Returns the attempt's id. */
     long add(Attempt attempt) {
-        attempts.put(nextId, attempt);
         for (int index = 0; index < deadlines.size(); index++) {
             deadlines.get(index).ensureScheduled();
         }
-        return nextId++;
+        return attempts.add(attempt);
     }
 
     @Nullable
@@ -42,9 +38,8 @@ final class AttemptTable {
         return attempts.get(id);
     }
 
-    /** Returns whether the attempt was still present. */
-    boolean remove(long id) {
-        return attempts.remove(id) != null;
+    void remove(long id) {
+        attempts.remove(id);
     }
 
     int size() {
@@ -52,14 +47,14 @@ final class AttemptTable {
     }
 
     List<Attempt> copyAll() {
-        return List.copyOf(attempts.values());
+        return attempts.copyValues();
     }
 
     /** Applies an action once to every attempt that reaches an age. */
     private final class Deadline {
         private final LongSupplier ageNanos;
         private final Consumer<Attempt> action;
-        private long unvisitedId = nextId;
+        private long unvisitedId;
         private boolean isScheduled;
 
         Deadline(LongSupplier ageNanos, Consumer<Attempt> action) {
@@ -82,8 +77,8 @@ final class AttemptTable {
         private void visitDueAttempts() {
             long nowNanos = loop.getClock().getMonotonicNanos();
             long dueAgeNanos = ageNanos.getAsLong();
-            unvisitedId = skipFinishedAttempts();
-            for (; unvisitedId != nextId; unvisitedId++) {
+            unvisitedId = Math.max(unvisitedId, attempts.getOldestId());
+            for (; unvisitedId < attempts.getNextId(); unvisitedId++) {
                 Attempt attempt = attempts.get(unvisitedId);
                 if (attempt != null) {
                     long remainingNanos = attempt.startNanos + dueAgeNanos - nowNanos;
@@ -95,20 +90,6 @@ final class AttemptTable {
                 }
             }
             isScheduled = false;
-        }
-
-        /** Returns the lowest unvisited id worth probing. A long deadline finds most ids finished. */
-        private long skipFinishedAttempts() {
-            long maxAge = nextId - unvisitedId;
-            if (maxAge <= attempts.capacity()) {
-                return unvisitedId;
-            }
-            long age = 0;
-            for (var ids = attempts.keySet().iterator(); ids.hasNext(); ) {
-                long candidate = nextId - ids.nextLong();
-                age = candidate <= maxAge ? Math.max(age, candidate) : age;
-            }
-            return nextId - age;
         }
     }
 }
