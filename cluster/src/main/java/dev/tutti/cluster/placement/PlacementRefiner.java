@@ -110,11 +110,26 @@ final class PlacementRefiner {
         return firstNode != secondNode
                 && rule.canPlace(lists[first.range()], slotLimit, first.slot(), secondNode)
                 && rule.canPlace(lists[second.range()], slotLimit, second.slot(), firstNode)
-                && countMoves(first, secondNode, second, firstNode) <= countMoves(first, firstNode, second, secondNode);
+                && !worsensMoves(first, firstNode, second, secondNode);
     }
 
-    private int countMoves(Position first, int firstNode, Position second, int secondNode) {
-        return (isNew(first.range(), firstNode) ? 1 : 0) + (isNew(second.range(), secondNode) ? 1 : 0);
+    /** Moves must not grow in number, nor gather in one range, whose quorums would then depend on filling replicas. */
+    private boolean worsensMoves(Position first, int firstNode, Position second, int secondNode) {
+        int firstGain = countNew(first.range(), secondNode) - countNew(first.range(), firstNode);
+        int secondGain = countNew(second.range(), firstNode) - countNew(second.range(), secondNode);
+        return firstGain + secondGain > 0
+                || (firstGain > 0 && countMoves(first.range()) >= countMoves(second.range()))
+                || (secondGain > 0 && countMoves(second.range()) >= countMoves(first.range()));
+    }
+
+    private int countMoves(int range) {
+        return Arrays.stream(lists[range], 0, slotLimit)
+                .map(node -> countNew(range, node))
+                .sum();
+    }
+
+    private int countNew(int range, int node) {
+        return isNew(range, node) ? 1 : 0;
     }
 
     private boolean isNew(int range, int node) {
