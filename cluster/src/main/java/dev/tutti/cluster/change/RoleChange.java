@@ -8,11 +8,18 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RoleChange extends MetadataChange {
     record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
 
-    /** Null leaves a field as it is. */
+    /**
+     * Null leaves a field as it is.
+     *
+     * @param expectedPasswordHash unless null, the stored value from which passwordHash was derived; the change is
+     *     rejected if another has replaced it
+     */
     record AlterRole(
             String role,
             @Nullable String passwordHash,
-            @Nullable Boolean isSuperuser) implements RoleChange {}
+            @Nullable Boolean isSuperuser,
+            @Nullable String expectedPasswordHash)
+            implements RoleChange {}
 
     record DropRole(String role) implements RoleChange {}
 

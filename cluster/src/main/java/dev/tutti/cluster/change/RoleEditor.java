@@ -28,8 +28,12 @@ final class RoleEditor {
                 require(draft.roles.size() < MAX_ROLE_COUNT, INVALID, "roleCount is at its limit of " + MAX_ROLE_COUNT);
                 putRole(new Role(name, passwordHash, isSuperuser, List.of()));
             }
-            case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser) -> {
+            case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser, var expectedPasswordHash) -> {
                 Role role = requireRole(name);
+                require(
+                        expectedPasswordHash == null || expectedPasswordHash.equals(role.passwordHash()),
+                        INVALID,
+                        "role " + name + " was altered concurrently, so nothing was changed; repeat the statement");
                 putRole(new Role(
                         name,
                         passwordHash == null ? role.passwordHash() : passwordHash,

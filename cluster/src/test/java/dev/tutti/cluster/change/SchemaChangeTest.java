@@ -106,6 +106,17 @@ class SchemaChangeTest {
     }
 
     @Test
+    void rejectsRoleAlterationThatWouldOverwriteAConcurrentOne() {
+        ClusterMetadata locked = apply(
+                base,
+                new RoleChange.CreateRole("app", "old", false),
+                new RoleChange.AlterRole("app", "!old", null, "old"));
+
+        assertThatThrownBy(() -> apply(locked, new RoleChange.AlterRole("app", "new", null, "old")))
+                .hasMessageContaining("concurrently");
+    }
+
+    @Test
     void registersEveryChangeTypeForSerialization() {
         List<Class<?>> registered = Arrays.stream(
                         MetadataChange.class.getAnnotation(JsonSubTypes.class).value())

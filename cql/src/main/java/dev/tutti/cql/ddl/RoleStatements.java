@@ -99,7 +99,11 @@ public final class RoleStatements {
                 boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
                 String stored =
                         keepsCredentials ? null : options.applyTo(current, hash).encode();
-                propose(request, new RoleChange.AlterRole(name, stored, options.isSuperuser()), ignoredReason);
+                String expected = keepsCredentials ? null : current.encode();
+                propose(
+                        request,
+                        new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected),
+                        ignoredReason);
             });
         };
     }

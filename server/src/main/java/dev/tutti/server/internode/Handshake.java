@@ -17,7 +17,7 @@ import java.util.Optional;
  * @param refusal in a reply, why the connection is refused; otherwise empty
  */
 record Handshake(String clusterId, Endpoint source, Endpoint target, String refusal) {
-    static final int PROTOCOL_VERSION = 1;
+    static final int PROTOCOL_VERSION = 2;
 
     private static final int MAGIC = 0x5475_7474;
     private static final int HEADER_BYTES = 8;

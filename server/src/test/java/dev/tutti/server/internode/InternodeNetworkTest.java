@@ -166,7 +166,8 @@ class InternodeNetworkTest {
         try (Socket socket = TestNetwork.connect(port)) {
             socket.getOutputStream().write(handshake.toByteArray());
 
-            assertThat(TestNetwork.readUntilClosed(socket)).contains("version 99", "only version 1");
+            assertThat(TestNetwork.readUntilClosed(socket))
+                    .contains("version 99", "only version " + Handshake.PROTOCOL_VERSION);
         }
     }
 
