@@ -55,7 +55,12 @@ class DriverTest {
         PrintStream originalError = System.err;
         var log = new ByteArrayOutputStream();
         System.setErr(new PrintStream(log, true, StandardCharsets.UTF_8));
-        try (CqlSession session = createRoutingTableAndReconnect()) {
+        try (CqlSession session = cluster.connectWithDefaults()) {
+            session.execute("CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+            session.execute(
+                    "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
+            session.execute("CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
+            DriverPlacement.assertMatchesPlacement(cluster, session, "other");
             DriverPlacement.assertMatchesPlacement(cluster, session, "routing");
             PreparedStatement select = session.prepare("SELECT value FROM routing.pairs WHERE key = ?");
             for (int index = 0; index < ROW_COUNT; index++) {
@@ -138,19 +143,6 @@ class DriverTest {
                     .contains("Naima", "Footprints")
                     .hasSize(4);
         }
-    }
-
-    /** A new replication factor changes the tokens, which only a new session reads. */
-    private static CqlSession createRoutingTableAndReconnect() {
-        try (CqlSession session = cluster.connectWithDefaults()) {
-            session.execute("CREATE KEYSPACE other WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
-            session.execute(
-                    "CREATE KEYSPACE routing WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 1}");
-            session.execute("CREATE TABLE routing.pairs (key text PRIMARY KEY, value int)");
-            DriverPlacement.assertMatchesPlacement(cluster, session, "other");
-        }
-        cluster.waitUntilHealthy(3);
-        return cluster.connectWithDefaults();
     }
 
     private static void assertPagedTitles(ResultSet rows) {

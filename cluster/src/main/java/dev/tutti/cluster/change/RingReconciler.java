@@ -40,7 +40,9 @@ final class RingReconciler {
         SortedSet<Integer> factors = collectFactors(draft.keyspaces.values());
         if (collectIds(nodes)
                         .equals(collectIds(filterPlaceable(draft.base.topology().nodes())))
-                && factors.equals(collectFactors(draft.base.schema().keyspaces()))) {
+                && RingPlanner.getMaxSlotCount(factors)
+                        == RingPlanner.getMaxSlotCount(
+                                collectFactors(draft.base.schema().keyspaces()))) {
             return;
         }
         // Planning from the settled ring, not from the last target, takes back the moves that are no longer needed.
@@ -51,10 +53,7 @@ final class RingReconciler {
     }
 
     private KeyspaceMetadata retargetKeyspace(KeyspaceMetadata keyspace) {
-        RangeTable<int[]> targets = draft.targetRing.map(list -> Arrays.stream(list)
-                .limit(keyspace.replication().factor())
-                .sorted()
-                .toArray());
+        RangeTable<int[]> targets = selectReplicas(draft.targetRing, keyspace);
         return keyspace.withReplicaSets(RangeTable.generate(targets.getRangeCount(), range -> {
             ReplicaSet replicas = keyspace.replicaSets().get(range);
             int[] target = targets.get(range);
@@ -66,21 +65,36 @@ final class RingReconciler {
         }));
     }
 
+    /** A list that is only reordered waits for the last move, so that a cancellation restores the tokens. */
     private void settleRing() {
+        RangeTable<int[]> previous = draft.settledRing;
         var movingRanges = new BitSet();
+        var movedRanges = new BitSet();
         for (KeyspaceMetadata keyspace : draft.keyspaces.values()) {
-            for (int range = 0; range < draft.identity.rangeCount(); range++) {
-                if (keyspace.replicaSets().get(range).isMoving()) {
+            RangeTable<int[]> settledReplicas = selectReplicas(previous, keyspace);
+            for (int range = 0; range < previous.getRangeCount(); range++) {
+                ReplicaSet replicas = keyspace.replicaSets().get(range);
+                if (replicas.isMoving()) {
                     movingRanges.set(range);
+                } else if (!Arrays.equals(replicas.current(), settledReplicas.get(range))) {
+                    movedRanges.set(range);
                 }
             }
         }
-        RangeTable<int[]> previous = draft.settledRing;
+        movedRanges.andNot(movingRanges);
         draft.settledRing = movingRanges.isEmpty()
                 ? draft.targetRing
                 : RangeTable.generate(
                         previous.getRangeCount(),
-                        range -> (movingRanges.get(range) ? previous : draft.targetRing).get(range));
+                        range -> (movedRanges.get(range) ? draft.targetRing : previous).get(range));
+    }
+
+    /** Returns the keyspace's part of each preference list, ascending. */
+    private static RangeTable<int[]> selectReplicas(RangeTable<int[]> ring, KeyspaceMetadata keyspace) {
+        return ring.map(list -> Arrays.stream(list)
+                .limit(keyspace.replication().factor())
+                .sorted()
+                .toArray());
     }
 
     private void completeNodeStates() {

@@ -22,6 +22,11 @@ public final class RingPlanner {
         return RangeTable.generate(rangeCount, _ -> new int[0]);
     }
 
+    /** Returns the length of a preference list, given enough nodes. */
+    public static int getMaxSlotCount(SortedSet<Integer> factors) {
+        return Math.max(BASE_SLOT_COUNT, factors.isEmpty() ? 0 : factors.last());
+    }
+
     /**
      * Returns balanced lists of node ids that differ from base as little as possible.
      *
@@ -29,7 +34,7 @@ public final class RingPlanner {
      * @param factors the replication factors in use
      */
     public static RangeTable<int[]> planRing(RangeTable<int[]> base, List<NodeInfo> nodes, SortedSet<Integer> factors) {
-        int slotCount = Math.min(nodes.size(), Math.max(BASE_SLOT_COUNT, factors.isEmpty() ? 0 : factors.last()));
+        int slotCount = Math.min(nodes.size(), getMaxSlotCount(factors));
         int baseSlotCount = Math.min(slotCount, BASE_SLOT_COUNT);
         int[] nodeIds = nodes.stream().mapToInt(NodeInfo::id).toArray();
         var lists = new int[base.getRangeCount()][];
@@ -42,11 +47,7 @@ public final class RingPlanner {
             new PlacementRefiner(lists, baseLists, rule, nodes, baseSlotCount).refine();
         }
         groupEqualLists(lists, base);
-        int slotLimit = baseSlotCount;
-        for (int factor : factors.headSet(baseSlotCount).reversed()) {
-            balancePrefix(lists, rule, nodes.size(), factor, slotLimit);
-            slotLimit = factor;
-        }
+        balancePrefixes(lists, rule, nodes.size(), baseSlotCount);
         for (int slot = baseSlotCount; slot < slotCount; slot++) {
             new BandBalancer(lists, rule, nodes.size(), slot, slot + 1).balance();
         }
@@ -64,27 +65,42 @@ public final class RingPlanner {
         return indexes;
     }
 
-    /** Balances a factor below three by reordering the slots below slotLimit, which leaves their set unchanged. */
-    private static void balancePrefix(int[][] lists, RackRule rule, int nodeCount, int factor, int slotLimit) {
+    /**
+     * Balances the factors below baseSlotCount, used or not, until planning again would change nothing. The order of a
+     * list decides the tokens, so the first keyspace with such a factor then leaves the drivers' rings as they are.
+     */
+    private static void balancePrefixes(int[][] lists, RackRule rule, int nodeCount, int baseSlotCount) {
+        boolean hasChanged = true;
+        while (hasChanged) {
+            hasChanged = false;
+            for (int factor = baseSlotCount - 1; factor > 0; factor--) {
+                hasChanged |= balancePrefix(lists, rule, nodeCount, factor);
+            }
+        }
+    }
+
+    /** Swaps nodes of the first factor slots with that of the next slot, and returns whether it swapped any. */
+    private static boolean balancePrefix(int[][] lists, RackRule rule, int nodeCount, int factor) {
         var loads = new int[nodeCount];
         for (int[] list : lists) {
             Arrays.stream(list, 0, factor).forEach(node -> loads[node]++);
         }
         int fairLoad = Math.ceilDiv(lists.length * factor, nodeCount);
+        boolean hasSwapped = false;
         for (int[] list : lists) {
             for (int slot = 0; slot < factor; slot++) {
-                for (int otherSlot = factor; otherSlot < slotLimit; otherSlot++) {
-                    int donor = list[slot];
-                    int receiver = list[otherSlot];
-                    if (loads[donor] > fairLoad && loads[receiver] < fairLoad && rule.canSwap(list, slot, otherSlot)) {
-                        list[slot] = receiver;
-                        list[otherSlot] = donor;
-                        loads[donor]--;
-                        loads[receiver]++;
-                    }
+                int donor = list[slot];
+                int receiver = list[factor];
+                if (loads[donor] > fairLoad && loads[receiver] < fairLoad && rule.canSwap(list, slot, factor)) {
+                    list[slot] = receiver;
+                    list[factor] = donor;
+                    loads[donor]--;
+                    loads[receiver]++;
+                    hasSwapped = true;
                 }
             }
         }
+        return hasSwapped;
     }
 
     /**

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -101,6 +102,19 @@ class PlacementTest {
         assertBalanced("factor " + factor, metadata, 0.25);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1", "2"})
+    void balancesSmallFactorsBeforeTheirFirstKeyspace(int factor) {
+        ClusterMetadata metadata = apply(createCluster(RANGE_COUNT, 1), createKeyspace("music", 3));
+        for (int number = 2; number <= 12; number++) {
+            metadata = completeMoves(join(metadata, createCandidate(number, (number - 1) % 3)));
+        }
+
+        metadata = apply(metadata, createKeyspace("small", factor), new SchemaChange.DropKeyspace("music"));
+
+        assertBalanced("new factor " + factor, metadata, 0.25);
+    }
+
     @Test
     void staysBalancedThroughTurnoverOfTheWholeFleet() {
         int nodeCount = 150;
@@ -144,6 +158,9 @@ class PlacementTest {
                             : join(metadata, createCandidate(100 + (int) metadata.getEpoch(), Math.abs(step))));
             assertDriverWalkMatches(metadata);
         }
+        assertThat(apply(metadata, createKeyspace("one", 1), createKeyspace("two", 2))
+                        .computeAdvertisedTokens())
+                .isEqualTo(metadata.computeAdvertisedTokens());
     }
 
     private static void assertDriverWalkMatches(ClusterMetadata metadata) {

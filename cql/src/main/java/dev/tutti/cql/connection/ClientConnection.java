@@ -70,11 +70,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
         session = new Session(shard, responses);
         subscriber = new EventBroadcaster.Subscriber(
-                shard.getLoop(),
-                responses,
-                () -> !session.hasAccessedData(),
-                this::recordSchemaEvent,
-                this::closeIfIdle);
+                shard.getLoop(), responses, () -> !session.hasAccessedData(), this::postponeClose, this::closeIfIdle);
         earliestCloseNanos = getMonotonicNanos();
     }
 
@@ -115,7 +111,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         }
     }
 
-    private void recordSchemaEvent() {
+    private void postponeClose() {
         earliestCloseNanos = getMonotonicNanos() + SCHEMA_REFRESH_NANOS;
     }
 

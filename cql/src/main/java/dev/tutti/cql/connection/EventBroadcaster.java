@@ -31,12 +31,12 @@ import org.jspecify.annotations.Nullable;
  * thread-safe; changes arrive on the control loop.
  */
 final class EventBroadcaster {
-    /** A connection, to be used only on loop. It is control-only until it carries a read or write. */
+    /** A connection, to be used only on loop. It is control-only until it carries a read or write. postponeClose makes closeIfIdle wait until the driver has acted on the latest event. */
     record Subscriber(
             EventLoop loop,
             ResponseWriter responses,
             BooleanSupplier isControlOnly,
-            Runnable recordSchemaEvent,
+            Runnable postponeClose,
             Runnable closeIfIdle) {}
 
     private enum EventType {
@@ -45,6 +45,7 @@ final class EventBroadcaster {
         SCHEMA_CHANGE
     }
 
+    private final int localNodeId;
     private final int clientPort;
     private final Map<Subscriber, Set<EventType>> typesBySubscriber = new ConcurrentHashMap<>();
     private ClusterMetadata metadata;
@@ -52,7 +53,8 @@ final class EventBroadcaster {
     /** The last epoch in which no range moved. */
     private ClusterMetadata settledMetadata;
 
-    EventBroadcaster(ClusterMetadata metadata, int clientPort) {
+    EventBroadcaster(ClusterMetadata metadata, int localNodeId, int clientPort) {
+        this.localNodeId = localNodeId;
         this.metadata = metadata;
         this.clientPort = clientPort;
         settledMetadata = metadata;
@@ -104,23 +106,35 @@ final class EventBroadcaster {
      * A join or departure changes the tokens of other nodes too, and no event makes all drivers read those again. They
      * do so after reconnecting their control connection, which is the one that has registered. The Java driver then
      * rebuilds its ring only if it also finds a node added or removed, so no event may tell it of that node first.
-     * Tokens that change with a replication factor alone cause no reconnection, since that driver would ignore them.
+     * If tokens changed among the same nodes, as for a replication factor above 3, one peer is announced as removed, for
+     * the driver to find added.
      */
     private void handleSettledRing(ClusterMetadata next) {
         List<Consumer<ByteWriter>> events = Stream.concat(
                         listAddedNodes(next, settledMetadata).map(node -> describeNodeEvent("REMOVED_NODE", node)),
                         listAddedNodes(settledMetadata, next).map(node -> describeNodeEvent("NEW_NODE", node)))
                 .toList();
-        boolean needsReconnection =
-                !events.isEmpty() && !next.computeAdvertisedTokens().equals(settledMetadata.computeAdvertisedTokens());
+        boolean needsReconnection = !next.computeAdvertisedTokens().equals(settledMetadata.computeAdvertisedTokens());
         settledMetadata = next;
         forEachSubscriber(EventType.TOPOLOGY_CHANGE, subscriber -> {
             if (needsReconnection && subscriber.isControlOnly().getAsBoolean()) {
+                if (events.isEmpty()) {
+                    announcePeerAsRemoved(subscriber, next);
+                }
                 subscriber.closeIfIdle().run();
             } else {
                 events.forEach(event -> sendEvent(subscriber, EventType.TOPOLOGY_CHANGE, event));
             }
         });
+    }
+
+    private void announcePeerAsRemoved(Subscriber subscriber, ClusterMetadata settled) {
+        settled.getNodes().stream()
+                .filter(node -> node.id() != localNodeId && NodeRows.isAdvertised(node))
+                .findFirst()
+                .ifPresent(peer ->
+                        sendEvent(subscriber, EventType.TOPOLOGY_CHANGE, describeNodeEvent("REMOVED_NODE", peer)));
+        subscriber.postponeClose().run();
     }
 
     /** Returns the nodes that are advertised in second, but not or under another address in first. */
@@ -193,7 +207,7 @@ final class EventBroadcaster {
 
     private static void sendEvent(Subscriber subscriber, EventType type, Consumer<ByteWriter> detailsWriter) {
         if (type == EventType.SCHEMA_CHANGE) {
-            subscriber.recordSchemaEvent().run();
+            subscriber.postponeClose().run();
         }
         subscriber.responses().writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
             Wire.writeString(output, type.name());
