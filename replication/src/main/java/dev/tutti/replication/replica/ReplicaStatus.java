@@ -21,7 +21,8 @@ public enum ReplicaStatus {
     DISK_FULL("has a full disk"),
     STORAGE_FAILED("has a storage failure"),
     /** Never sent: the coordinator's verdict on a replica that it cannot reach. */
-    UNREACHABLE("is unreachable");
+    UNREACHABLE("is unreachable"),
+    TOO_LARGE("has a row, or range tombstones, above the limit of 63 MiB; delete the row or its partition");
 
     private static final ReplicaStatus[] VALUES = values();
 
