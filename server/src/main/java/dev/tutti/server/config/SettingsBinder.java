@@ -128,7 +128,8 @@ final class SettingsBinder {
             return Double.parseDouble(requireMatch(text, "\\d+(\\.\\d+)?", "a non-negative number"));
         }
         if (type == boolean.class) {
-            return Boolean.parseBoolean(requireMatch(text, "true|false", "true or false"));
+            return requireMatch(text, "(?i)true|false|yes|no|on|off", "true or false")
+                    .matches("(?i)true|yes|on");
         }
         if (type == List.class) {
             return text.isEmpty() ? List.of() : List.of(text.split("\\s*,\\s*"));

@@ -57,7 +57,7 @@ class ConfigurationTest {
             storage.memtable_size   | 4MB     | B, KiB, MiB, GiB, TiB
             client.max_output_size  | 8GiB    | expected at most
             admin.port              | 70000   | port must be from 1 to 65535: 70000
-            hints.enabled           | no      | expected true or false
+            hints.enabled           | 0       | expected true or false
             cluster.range_count     | 100     | must be a power of two
             listen_address          | 0.0.0.0 | one address that peers can reach
             rack                    | ''      | non-empty
@@ -70,11 +70,33 @@ class ConfigurationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"rack: a\nrack: b", "admin.port: 1\nadmin:\n  port: 2", "- rack", "rack: [", "hints:"})
+    @ValueSource(
+            strings = {
+                "rack: a\nrack: b",
+                "admin.port: 1\nadmin:\n  port: 2",
+                "- rack",
+                "rack: [",
+                "hints:",
+                "rack: a\n---\nrack: b",
+                "rack: [a: b]",
+                "a: &a {b: *a}"
+            })
     void refusesMalformedFile(String content) throws IOException {
         Path file = writeFile(content);
 
         assertThatThrownBy(() -> Configuration.load(file, Map.of())).isInstanceOf(ConfigurationException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            rack: 010 | 010
+            rack: 1.10 | 1.10
+            rack: no | no
+            {cluster: {data_center: &zone east}, rack: *zone} | east
+            """)
+    void readsTextAsItIsWritten(String content, String expectedRack) throws IOException {
+        assertThat(Configuration.load(writeFile(content), Map.of()).node().rack())
+                .isEqualTo(expectedRack);
     }
 
     @Test
