@@ -1,11 +1,13 @@
 package dev.tutti.server.security;
 
 import dev.tutti.server.config.NodeOptions;
+import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.security.NodeCredentials.Account;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
@@ -88,13 +90,14 @@ public record ClusterCredentials(Path directory) {
         return Files.readString(file).strip();
     }
 
-    /** Replaces file atomically, because a running node may reload it at any time. */
+    /** Replaces file durably, since a lost CA key cannot be recreated, and atomically, since a node may be reloading it. */
     private static void writePrivateFile(Path file, String content) throws IOException {
         Path parent = Files.createDirectories(
                 file.toAbsolutePath().resolveSibling(""),
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Path temporaryFile = Files.createTempFile(parent, ".", ".tmp");
-        Files.writeString(temporaryFile, content);
+        Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        new DiskFileSystem().syncDirectory(parent);
     }
 }
