@@ -71,3 +71,6 @@ CREATE TABLE system_virtual_schema.columns (
     keyspace_name text, table_name text, column_name text, clustering_order text, column_name_bytes blob, kind text,
     position int, type text,
     PRIMARY KEY (keyspace_name, table_name, column_name));
+
+-- cqlsh prints LIST ROLES and LIST PERMISSIONS only if this keyspace exists.
+CREATE TABLE system_auth.network_permissions (role text PRIMARY KEY, dcs frozen<set<text>>);
