@@ -182,6 +182,7 @@ final class TestCluster implements AutoCloseable {
                 nodeCount + " healthy nodes and no moves",
                 status -> status.nodes().size() == nodeCount
                         && status.nodes().stream().allMatch(Statuses::isHealthy)
+                        && status.movingRangeCount() == 0
                         && status.moves().isEmpty());
     }
 

@@ -40,9 +40,7 @@ abstract class DepartureCommand extends AdminCommand {
                 throw new CommandException("the departure of " + address + " was cancelled");
             }
             wasDeparting = !Statuses.isSettled(node.get());
-            String progress = String.join(
-                    "; ",
-                    status.moves().stream().map(StatusPrinter::describeMove).toList());
+            String progress = String.join("; ", StatusPrinter.describeMoves(status));
             if (!progress.isEmpty() && !progress.equals(lastProgress)) {
                 output.println("  " + progress);
                 lastProgress = progress;

@@ -55,16 +55,24 @@ final class StatusPrinter {
         if (nodes.size() < status.nodes().size()) {
             output.println("(" + formatCount(status.nodes().size() - nodes.size(), "more node") + " with --nodes)");
         }
-        if (!status.moves().isEmpty() || !status.warnings().isEmpty()) {
+        List<String> moves = describeMoves(status);
+        if (!moves.isEmpty() || !status.warnings().isEmpty()) {
             output.println();
         }
-        status.moves().forEach(move -> output.println("Moving " + describeMove(move) + "."));
+        moves.forEach(move -> output.println("Moving " + move + "."));
         status.warnings().stream()
                 .limit(listsAllNodes ? Long.MAX_VALUE : MAX_LISTED_COUNT)
                 .forEach(warning -> output.println("Warning: " + warning));
     }
 
-    static String describeMove(NodeReport.Move move) {
+    static List<String> describeMoves(ClusterStatus status) {
+        return status.moves().isEmpty() && status.movingRangeCount() > 0
+                ? List.of(
+                        formatCount(status.movingRangeCount(), "range") + ": waiting for the receivers or the cutover")
+                : status.moves().stream().map(StatusPrinter::describeMove).toList();
+    }
+
+    private static String describeMove(NodeReport.Move move) {
         return "%s: %s of %s, %s received%s"
                 .formatted(
                         move.keyspace(),

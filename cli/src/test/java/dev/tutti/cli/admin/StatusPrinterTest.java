@@ -62,6 +62,7 @@ class StatusPrinterTest {
                         index >= downCount ? REPORT : null))
                 .toList();
         var move = new NodeReport.Move("zolt", 1, 4, 1024, 600);
-        return new ClusterStatus("reporter", 1, summary, List.of(summary), nodes, List.of(move), List.of());
+        return new ClusterStatus(
+                "reporter", 1, summary, List.of(summary), nodes, List.of(), 0, List.of(move), List.of());
     }
 }

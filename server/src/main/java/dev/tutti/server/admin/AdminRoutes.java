@@ -58,6 +58,7 @@ final class AdminRoutes {
                 new Route(AdminClient.METRICS_PATH, Access.QUERY, _ -> reportMetrics()),
                 Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getMonitor().getClusterStatus()),
                 Route.ofEndpoint(AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
+                Route.ofEndpoint(AdminEndpoint.HISTORY, _ -> target.getMonitor().getHistory()),
                 Route.ofEndpoint(
                         AdminEndpoint.REQUESTS, _ -> target.getMonitor().getRequestReport()));
     }

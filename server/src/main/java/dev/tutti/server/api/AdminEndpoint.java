@@ -41,6 +41,7 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     public static final AdminEndpoint<Empty, ClusterStatus> STATUS = createQuery("status", ClusterStatus.class);
     public static final AdminEndpoint<Empty, NodeReport> NODE = createQuery("node", NodeReport.class);
+    public static final AdminEndpoint<Empty, NodeHistory> HISTORY = createQuery("history", NodeHistory.class);
     public static final AdminEndpoint<Empty, RequestReport> REQUESTS = createQuery("requests", RequestReport.class);
     public static final AdminEndpoint<Placement.Request, Placement> PLACEMENT =
             new AdminEndpoint<>("/api/placement", true, Placement.Request.class, Placement.class);

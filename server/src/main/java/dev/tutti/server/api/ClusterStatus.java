@@ -7,7 +7,9 @@ import java.util.List;
  *
  * @param reportingAddress the node that assembled this status
  * @param epoch the reporting node's metadata epoch
- * @param moves the keyspaces whose ranges are moving, summed over nodes
+ * @param acceptors the addresses of the nodes that decide schema and ring changes
+ * @param movingRangeCount the (keyspace, range) pairs whose move is decided and has not cut over
+ * @param moves the progress that receiving nodes report, summed by keyspace
  * @param warnings what needs an operator's attention, each with its remedy
  */
 public record ClusterStatus(
@@ -16,6 +18,8 @@ public record ClusterStatus(
         Summary total,
         List<Summary> racks,
         List<MemberStatus> nodes,
+        List<String> acceptors,
+        int movingRangeCount,
         List<NodeReport.Move> moves,
         List<String> warnings) {
 

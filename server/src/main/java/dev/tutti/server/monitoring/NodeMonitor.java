@@ -7,6 +7,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeState;
 import dev.tutti.server.api.RequestReport;
@@ -36,6 +37,7 @@ public final class NodeMonitor {
     private final ReportCollector collector;
     private final RequestMonitor requests;
     private final ServerFacts server;
+    private final HistoryRecorder history = new HistoryRecorder();
     private final long startNanos = System.nanoTime();
 
     /** Callers share the collection in progress, so that many open status pages cost the cluster no more than one. */
@@ -53,6 +55,7 @@ public final class NodeMonitor {
     public void start() {
         loop.execute(() -> {
             requests.start();
+            loop.scheduleRepeatedly(HistoryRecorder.SAMPLING_PERIOD.toNanos(), this::recordHistory);
             ClusterEventLog.start(loop, node.getCluster());
             collector.start(this::getNodeReport);
         });
@@ -71,6 +74,19 @@ public final class NodeMonitor {
                 () -> requests.createReport(node.getCluster().getMetadata()), loop);
     }
 
+    public CompletableFuture<NodeHistory> getHistory() {
+        return CompletableFuture.supplyAsync(() -> history.getHistory(System.nanoTime()), loop);
+    }
+
+    private void recordHistory() {
+        // A snapshot fails only while the node stops, and the history then needs no sample.
+        var _ = takeSnapshot()
+                .thenAcceptAsync(
+                        snapshot -> history.recordSample(
+                                System.nanoTime(), snapshot.p99Micros(), snapshot.getRepairLagMillis()),
+                        loop);
+    }
+
     /** Asks all live members at once. A member that does not answer in time appears without a report. */
     public CompletableFuture<ClusterStatus> getClusterStatus() {
         return Futures.callOn(loop, () -> {
@@ -87,7 +103,12 @@ public final class NodeMonitor {
                 .getStatus()
                 .thenComposeAsync(
                         view -> describeMembers(view.members())
-                                .thenApply(members -> StatusSummarizer.summarize(address, view.epoch(), members)),
+                                .thenApply(members -> StatusSummarizer.summarize(
+                                        address,
+                                        view.epoch(),
+                                        listAcceptors(view.members()),
+                                        view.movingRangeCount(),
+                                        members)),
                         loop);
     }
 
@@ -128,5 +149,9 @@ public final class NodeMonitor {
                                 server.getClientConnectionCount(),
                                 server.getCertificateExpiry()),
                         loop);
+    }
+
+    private static List<String> listAcceptors(List<Member> members) {
+        return members.stream().filter(Member::isAcceptor).map(Member::address).toList();
     }
 }

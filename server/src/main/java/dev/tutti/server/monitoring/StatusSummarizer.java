@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Condenses the members' reports, so that the status of 1,000 nodes reads like that of three. */
 public final class StatusSummarizer {
@@ -18,7 +20,12 @@ public final class StatusSummarizer {
 
     private StatusSummarizer() {}
 
-    public static ClusterStatus summarize(String reportingAddress, long epoch, List<MemberStatus> members) {
+    public static ClusterStatus summarize(
+            String reportingAddress,
+            long epoch,
+            List<String> acceptors,
+            int movingRangeCount,
+            List<MemberStatus> members) {
         List<Summary> racks = members.stream()
                 .collect(Collectors.groupingBy(MemberStatus::rack, TreeMap::new, Collectors.toList()))
                 .entrySet()
@@ -31,9 +38,23 @@ public final class StatusSummarizer {
                 summarizeGroup("total", members),
                 racks,
                 members,
+                acceptors,
+                movingRangeCount,
                 NodeReport.Move.combineByKeyspace(
                         getReports(members).stream().flatMap(report -> report.moves().stream())),
-                groupWarnings(members));
+                Stream.concat(checkAcceptorMajority(acceptors, members).stream(), groupWarnings(members).stream())
+                        .toList());
+    }
+
+    private static Optional<String> checkAcceptorMajority(List<String> acceptors, List<MemberStatus> members) {
+        long upCount = members.stream()
+                .filter(member -> member.isUp() && acceptors.contains(member.address()))
+                .count();
+        return upCount > acceptors.size() / 2
+                ? Optional.empty()
+                : Optional.of(
+                        "no majority of the metadata acceptors " + String.join(", ", acceptors)
+                                + " is up, so schema and ring changes are refused; start them, or see `tutti recover-metadata`");
     }
 
     private static Summary summarizeGroup(String name, List<MemberStatus> members) {

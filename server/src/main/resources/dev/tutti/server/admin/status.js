@@ -57,27 +57,31 @@ function renderOptionalTable(id, rows, columns) {
   renderTable(id, rows, columns);
 }
 
-function createChart(id, label) {
+/** Returns a function that adds one sample of the worst node, and replaces this node's [seconds, value] samples. */
+function createChart(id) {
   const container = findElement(id);
   const computeSize = () => ({ width: container.clientWidth, height: 170 });
   const axis = { stroke: "#808892", grid: { stroke: "#80889233" }, ticks: { show: false } };
-  const history = [[], []];
+  let worstSamples = [];
   const plot = new uPlot({
     ...computeSize(),
-    legend: { show: false },
+    legend: { live: false },
     scales: {
       x: { range: (_, first, last) => [Math.min(first, last - 60), last] },
       y: { range: (_, __, max) => [0, Math.max(1, 1.2 * max)] },
     },
     axes: [{ ...axis, size: 30, space: 90, values: (_, times) => times.map((time) => new Date(1000 * time).toLocaleTimeString("en-GB")) }, axis],
-    series: [{}, { label, stroke: "#3b82d6", fill: "#3b82d622", width: 2 }],
-  }, history, container);
+    series: [
+      {},
+      { label: "this node", stroke: "#808892", width: 2, spanGaps: true, points: { show: false } },
+      { label: "worst node", stroke: "#3b82d6", fill: "#3b82d622", width: 2, spanGaps: true },
+    ],
+  }, [[], [], []], container);
   new ResizeObserver(() => plot.setSize(computeSize())).observe(container);
-  return (value) => {
-    [Date.now() / 1000, value].forEach((sample, index) => {
-      history[index] = [...history[index], sample].slice(-MAX_HISTORY_LENGTH);
-    });
-    plot.setData(history);
+  const toColumns = (samples) => [samples.map(([time]) => time), samples.map(([, value]) => value)];
+  return (worstValue, localSamples) => {
+    worstSamples = [...worstSamples, [Date.now() / 1000, worstValue]].slice(-MAX_HISTORY_LENGTH);
+    plot.setData(uPlot.join([toColumns(localSamples), toColumns(worstSamples)]));
   };
 }
 
@@ -125,9 +129,10 @@ function renderRacks({ racks, nodes }) {
 function renderNodes(nodes) {
   const filter = findElement("filter").value.trim().toLowerCase();
   const rankNode = (node) => Object.keys(CATEGORIES).indexOf(classifyNode(node));
+  const getP99Micros = (node) => node.report?.p99Micros ?? 0;
   const matches = nodes
     .filter((node) => `${node.address} ${node.rack} ${describeState(node)}`.toLowerCase().includes(filter))
-    .sort((first, second) => rankNode(first) - rankNode(second));
+    .sort((first, second) => rankNode(first) - rankNode(second) || getP99Micros(second) - getP99Micros(first));
   const readReport = (field, format) => (node) => (node.report ? format(node.report[field]) : "–");
   renderTable("nodes", matches.slice(0, MAX_NODE_ROW_COUNT), [
     ["Address", (node) => node.address, "text"],
@@ -180,21 +185,27 @@ async function fetchJson(path) {
   return body;
 }
 
-const addLatencySample = createChart("latency-chart", "p99");
-const addLagSample = createChart("lag-chart", "lag");
+const updateLatencyChart = createChart("latency-chart");
+const updateLagChart = createChart("lag-chart");
+
+function renderCharts({ total }, { samples }) {
+  const selectField = (field) => samples.map((sample) => [(Date.now() - sample.ageMillis) / 1000, sample[field] / 1000]);
+  updateLatencyChart(total.maxP99Micros / 1000, selectField("p99Micros"));
+  updateLagChart(total.maxRepairLagMillis / 1000, selectField("repairLagMillis"));
+}
+
 let latestNodes = [];
 
 async function refreshPage() {
   try {
-    const [status, requests] = await Promise.all([fetchJson("status"), fetchJson("requests")]);
+    const [status, requests, history] = await Promise.all(["status", "requests", "history"].map(fetchJson));
     latestNodes = status.nodes;
     renderSummary(status);
     renderMoves(status.moves);
     renderRacks(status);
     renderNodes(latestNodes);
     renderRequests(requests);
-    addLatencySample(status.total.maxP99Micros / 1000);
-    addLagSample(status.total.maxRepairLagMillis / 1000);
+    renderCharts(status, history);
   } catch (error) {
     renderVerdict(`No status from this node: ${error.message}`, "down");
   }

@@ -10,6 +10,7 @@ import dev.tutti.server.TestNetwork;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeState;
 import dev.tutti.server.api.RequestReport;
@@ -65,6 +66,7 @@ class StatusPageTest {
         assertThat(countElements("#racks .mark")).isEqualTo(NODE_COUNT);
         assertThat(countElements("#nodes tbody tr")).isEqualTo(20);
         assertThat(countElements(".uplot canvas")).isEqualTo(2);
+        assertThat(getText("#lag-chart .u-legend")).contains("this node", "worst node");
         assertThat(getText("#moves")).contains("zolt", "1,200 / 4,000");
         assertThat(getText("#slow-requests")).contains(MARKUP);
         assertThat(getText("#hot-partitions")).contains(Long.toString(Long.MAX_VALUE));
@@ -86,6 +88,7 @@ class StatusPageTest {
         var routes = new ArrayList<>(StatusPage.createRoutes());
         routes.add(Route.ofEndpoint(AdminEndpoint.STATUS, _ -> completedFuture(createStatus())));
         routes.add(Route.ofEndpoint(AdminEndpoint.REQUESTS, _ -> completedFuture(REQUESTS)));
+        routes.add(Route.ofEndpoint(AdminEndpoint.HISTORY, _ -> completedFuture(createHistory())));
         new AdminServer(
                         new AdminSettings(port, List.of(), 64),
                         new Tls(SecuritySettings.DEFAULTS),
@@ -98,7 +101,16 @@ class StatusPageTest {
         return StatusSummarizer.summarize(
                 "10.0.0.0",
                 42,
+                List.of("10.0.0.0", "10.0.0.1", "10.0.0.2"),
+                2_800,
                 IntStream.range(0, NODE_COUNT).mapToObj(this::createMember).toList());
+    }
+
+    private static NodeHistory createHistory() {
+        return new NodeHistory(IntStream.range(0, 12)
+                .mapToObj(index -> new NodeHistory.Sample(
+                        (12 - index) * 10_000L, 2_000 + index % 3 * 150, 3_000 + index % 4 * 300))
+                .toList());
     }
 
     private MemberStatus createMember(int index) {

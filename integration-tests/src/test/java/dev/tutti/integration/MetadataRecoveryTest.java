@@ -1,0 +1,37 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import org.junit.jupiter.api.Test;
+
+/** Follows the runbook for the permanent loss of two of three acceptors. */
+class MetadataRecoveryTest {
+    @Test
+    void changesSchemaAndReplacesNodesAfterTheOverride() throws Exception {
+        try (var cluster = TestCluster.start("recover-metadata", 3)) {
+            var table = new KeyValueTable(cluster);
+            table.writeRows(0, 1000, "first");
+            cluster.assertConvergence();
+            cluster.runCommand(1, "recover-metadata").assertFailure();
+
+            cluster.killNodes(2, 3);
+            for (int number : new int[] {2, 3}) {
+                cluster.eraseDisk(number);
+                cluster.waitUntilDown(number);
+            }
+            assertThat(cluster.getStatus().warnings().getFirst()).contains("recover-metadata");
+            cluster.runCql("ALTER TABLE test.pairs ADD note text").assertFailure();
+            table.assertRows(1, ConsistencyLevel.ONE);
+
+            cluster.runCommand(1, "recover-metadata").assertSuccess();
+            cluster.getNode(2).launch("--replace");
+            cluster.getNode(3).launch("--replace");
+            cluster.waitUntilHealthy(3);
+
+            cluster.runCql("ALTER TABLE test.pairs ADD note text").assertSuccess();
+            cluster.assertConvergence();
+            table.assertRows(2, ConsistencyLevel.QUORUM);
+        }
+    }
+}
