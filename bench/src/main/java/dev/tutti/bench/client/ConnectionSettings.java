@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to reach the cluster, and the keyspace to use.
  *
+ * @param usesOnlyContactPoints whether other nodes get no requests
  * @param sessionCount driver sessions; each has one I/O thread and one connection per node
  * @param tokenAware false sends requests round-robin to all nodes
  * @param trustedCertificates a PEM file of certificate authorities; enables TLS
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ConnectionSettings(
         List<InetSocketAddress> contactPoints,
+        boolean usesOnlyContactPoints,
         int sessionCount,
         boolean tokenAware,
         Duration requestTimeout,
@@ -50,7 +52,17 @@ public record ConnectionSettings(
         var contactPoints =
                 hosts.stream().map(host -> new InetSocketAddress(host, 9042)).toList();
         return new ConnectionSettings(
-                contactPoints, getDefaultSessionCount(), true, Duration.ofSeconds(12), null, null, "zolt", 3, "", true);
+                contactPoints,
+                false,
+                getDefaultSessionCount(),
+                true,
+                Duration.ofSeconds(12),
+                null,
+                null,
+                "zolt",
+                3,
+                "",
+                true);
     }
 
     /** Each session occupies two threads: one sends, one receives and checks. */

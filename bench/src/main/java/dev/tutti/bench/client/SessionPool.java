@@ -52,7 +52,10 @@ public final class SessionPool implements AutoCloseable {
 
     /** Connects and creates the keyspace if it is missing. */
     public static SessionPool connect(ConnectionSettings settings) {
-        return connect(settings, settings.sessionCount(), _ -> true);
+        return connect(
+                settings,
+                settings.sessionCount(),
+                node -> !settings.usesOnlyContactPoints() || isContactPoint(settings, node));
     }
 
     /** Like {@link #connect(ConnectionSettings)}, but only to the nodes that replicate {@code slice} now. */
@@ -64,16 +67,17 @@ public final class SessionPool implements AutoCloseable {
             throw new IllegalArgumentException("ringSliceCount=" + slice.count() + " needs token-aware routing");
         }
         Set<UUID> replicaIds;
-        try (SessionPool discovery = connect(
-                settings,
-                1,
-                node -> settings.contactPoints().contains(node.getEndPoint().resolve()))) {
+        try (SessionPool discovery = connect(settings, 1, node -> isContactPoint(settings, node))) {
             replicaIds = discovery.findReplicaIds(slice);
         }
         return connect(
                 settings,
                 settings.sessionCount(),
                 node -> node.getHostId() == null || replicaIds.contains(node.getHostId()));
+    }
+
+    private static boolean isContactPoint(ConnectionSettings settings, Node node) {
+        return settings.contactPoints().contains(node.getEndPoint().resolve());
     }
 
     private static SessionPool connect(ConnectionSettings settings, int sessionCount, Predicate<Node> isCoordinator) {

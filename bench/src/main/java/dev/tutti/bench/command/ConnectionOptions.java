@@ -17,6 +17,9 @@ final class ConnectionOptions {
     @Option(names = "--hosts", split = ",", paramLabel = "ADDRESS", description = "Contact points.")
     List<String> hosts = List.of("127.0.0.1");
 
+    @Option(names = "--only-hosts", description = "Send requests to no other node.")
+    boolean usesOnlyHosts;
+
     @Option(names = "--port", description = "CQL port.")
     int port = 9042;
 
@@ -61,6 +64,7 @@ final class ConnectionOptions {
                 hosts.stream().map(host -> new InetSocketAddress(host, port)).toList();
         return new ConnectionSettings(
                 contactPoints,
+                usesOnlyHosts,
                 sessionCount,
                 !roundRobin,
                 requestTimeout,
