@@ -24,6 +24,8 @@ final class Peer {
     /** After this long, reads probe a silent peer again. */
     private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    private static final long MIN_AVOIDANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     final int nodeId;
     final Endpoint endpoint;
 
@@ -36,6 +38,7 @@ final class Peer {
     private boolean isAwaitingResponse;
     private long awaitingSinceNanos;
     private long avoidedUntilNanos;
+    private long avoidanceNanos;
 
     Peer(int nodeId, Endpoint endpoint, int localNodeId, long nowNanos) {
         this.nodeId = nodeId;
@@ -55,8 +58,15 @@ final class Peer {
         isAwaitingResponse = false;
     }
 
-    void avoidUntil(long deadlineNanos) {
-        avoidedUntilNanos = deadlineNanos;
+    /** Avoids the peer, for twice as long as the last time if it failed again soon after that. */
+    void recordLateOrRefusedRead(long nowNanos) {
+        long sinceAvoidedNanos = nowNanos - avoidedUntilNanos;
+        if (sinceAvoidedNanos >= 0) {
+            avoidanceNanos = sinceAvoidedNanos < MIN_AVOIDANCE_NANOS
+                    ? Math.clamp(2 * avoidanceNanos, MIN_AVOIDANCE_NANOS, MAX_SILENCE_NANOS)
+                    : MIN_AVOIDANCE_NANOS;
+            avoidedUntilNanos = nowNanos + avoidanceNanos;
+        }
     }
 
     Rank getRank(long nowNanos, long hedgeDelayNanos) {

@@ -7,13 +7,9 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaStatus;
-import java.util.concurrent.TimeUnit;
 
 /** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
 abstract class ReadAttempt extends Attempt {
-    private static final long AVOID_SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-    private static final long AVOID_REFUSING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
     final ReadRequest read;
     final ReadCommand command;
     final int aliveMask;
@@ -66,7 +62,7 @@ abstract class ReadAttempt extends Attempt {
     final void handleRefusal(int slot, ReplicaStatus status) {
         long nowNanos = coordinator.shard.getMonotonicNanos();
         if (slot != route.localSlot) {
-            route.peers[slot].avoidUntil(nowNanos + AVOID_REFUSING_NANOS);
+            route.peers[slot].recordLateOrRefusedRead(nowNanos);
         }
         if (status == ReplicaStatus.VOUCHED_ONLY && (vouchedMask & (1 << slot)) == 0) {
             vouchedMask |= 1 << slot;
@@ -90,7 +86,7 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = awaitedMask; mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
             if (slot != route.localSlot) {
-                route.peers[slot].avoidUntil(nowNanos + AVOID_SLOW_NANOS);
+                route.peers[slot].recordLateOrRefusedRead(nowNanos);
             }
         }
         boolean hasSpareReplica = (route.getAllMask() & ~(succeededMask | awaitedMask | failedMask) & aliveMask) != 0;
