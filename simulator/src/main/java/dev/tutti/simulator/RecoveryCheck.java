@@ -40,7 +40,7 @@ final class RecoveryCheck {
     void checkCopies() {
         var _ = inspectReplicas(inspector -> {
             inspector.requireSoundWatermarks();
-            inspector.recordCopies(cluster.getHistory());
+            inspector.recordPossibleReads(cluster.getHistory());
             return Optional.empty();
         });
     }

@@ -24,6 +24,8 @@ import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -32,8 +34,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A snapshot of what the storage of each node at the latest epoch holds, taken past the request path. */
 public final class ReplicaInspector {
@@ -63,7 +70,15 @@ public final class ReplicaInspector {
     }
 
     private boolean isUpToDate(SimulatedNode node) {
-        return node.isServing() && node.getMetadata().getEpoch() == metadata.getEpoch() && node.findMember() != null;
+        return node.isServing()
+                && node.findMember() != null
+                && IntStream.range(0, node.getShardCount())
+                        .allMatch(shard -> node.getDataNode()
+                                        .getShard(shard)
+                                        .metadata()
+                                        .get()
+                                        .getEpoch()
+                                == metadata.getEpoch());
     }
 
     private void addPartitions(int nodeId, PartitionScanner scanner) throws StorageException {
@@ -96,28 +111,69 @@ public final class ReplicaInspector {
     public void requireSoundWatermarks() {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
             SortedMap<Integer, Long> watermarksByNodeId = findReadyReplicas(key);
+            watermarksByNodeId.keySet().removeIf(nodeId -> !getReplicas(key).isCurrent(nodeId));
             watermarksByNodeId.forEach((sourceId, watermark) ->
                     watermarksByNodeId.keySet().forEach(nodeId -> requireRepaired(key, sourceId, watermark, nodeId)));
         }
     }
 
-    /** Records each copy that answers reads as if a client had read it at ONE, for the history's check. */
-    public void recordCopies(History history) {
+    /**
+     * Records what every possible read at ONE and QUORUM would return now, for the history's check. A client's read
+     * tries only one set of replicas, and repairs it.
+     */
+    public void recordPossibleReads(History history) {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
-            var recordedCopies = new HashSet<List<Atom>>();
-            for (int nodeId : findReadyReplicas(key).keySet()) {
-                List<Atom> atoms = getLiveAtoms(key, nodeId);
-                if (recordedCopies.add(atoms)) {
-                    String storage =
-                            "the storage of " + metadata.requireNode(nodeId).address();
-                    Span span = history.beginSpan(storage, ConsistencyLevel.ONE).get();
-                    history.add(new Operation.Read(key, span, _ -> true, nowSeconds, atoms, false));
+            List<Integer> nodeIds = List.copyOf(findReadyReplicas(key).keySet());
+            for (ConsistencyLevel consistency : List.of(ConsistencyLevel.ONE, ConsistencyLevel.QUORUM)) {
+                var mergedCopySets = new HashSet<Set<ByteBuffer>>();
+                var answers = new HashSet<List<Atom>>();
+                for (List<Integer> quorum : listMinimalQuorums(key, consistency, nodeIds)) {
+                    List<byte[]> copies =
+                            quorum.stream().map(nodeId -> getRows(key, nodeId)).toList();
+                    if (mergedCopySets.add(copies.stream().map(ByteBuffer::wrap).collect(Collectors.toSet()))) {
+                        List<Atom> atoms = mergeCopies(key, copies);
+                        if (answers.add(atoms)) {
+                            Span span = history.beginSpan("the storage of nodeIds=" + quorum, consistency)
+                                    .get();
+                            history.add(new Operation.Read(key, span, _ -> true, nowSeconds, atoms, false));
+                        }
+                    }
                 }
             }
         }
     }
 
-    /** Returns the range watermark of each current replica that answers reads, by node id. */
+    /** Returns the subsets of nodeIds that just meet the consistency level, in both replica sets of a moving range. */
+    private List<List<Integer>> listMinimalQuorums(
+            PartitionKey key, ConsistencyLevel consistency, List<Integer> nodeIds) {
+        ReplicaSet replicas = getReplicas(key);
+        IntPredicate isQuorum = mask -> Stream.of(replicas.current(), replicas.target())
+                .allMatch(ids -> Arrays.stream(ids)
+                                .filter(selectNodes(nodeIds, mask)::contains)
+                                .count()
+                        >= (consistency == ConsistencyLevel.ONE ? 1 : ids.length / 2 + 1));
+        var quorumMasks = new ArrayList<Integer>();
+        for (int mask = 1; mask < 1 << nodeIds.size(); mask++) {
+            int candidate = mask;
+            if (quorumMasks.stream().noneMatch(smaller -> (smaller & candidate) == smaller) && isQuorum.test(mask)) {
+                quorumMasks.add(mask);
+            }
+        }
+        return quorumMasks.stream().map(mask -> selectNodes(nodeIds, mask)).toList();
+    }
+
+    private static List<Integer> selectNodes(List<Integer> nodeIds, int mask) {
+        return BitSet.valueOf(new long[] {mask}).stream().mapToObj(nodeIds::get).toList();
+    }
+
+    private List<Atom> mergeCopies(PartitionKey key, List<byte[]> copies) {
+        byte[] merged = copies.stream().reduce(Bytes.EMPTY, new RowMerger()::mergeRowLists);
+        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
+        return RowCodec.decodeLiveAtoms(
+                new ReadResultBuilder().build(command, merged).rows(), nowSeconds);
+    }
+
+    /** Returns the range watermark of each replica that answers reads, by node id. */
     private SortedMap<Integer, Long> findReadyReplicas(PartitionKey key) {
         int keyspaceId = getTable(key).keyspaceId();
         int range = Tokens.getRange(key.token(), metadata.getRangeCount());
@@ -125,7 +181,7 @@ public final class ReplicaInspector {
         for (SimulatedNode node : nodes) {
             Convergence convergence =
                     node.getDataNode().getShard(range % node.getShardCount()).convergence();
-            if (getReplicas(key).isCurrent(node.getNodeId())
+            if (getReplicas(key).isMember(node.getNodeId())
                     && convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
                 watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));
             }
@@ -142,11 +198,8 @@ public final class ReplicaInspector {
         for (RowCursor row = new RowCursor().reset(getRows(key, sourceId)); row.next(); ) {
             repairedRows.copyRow(row, atom -> atom.stamp() <= watermark);
         }
-        byte[] merged =
-                new RowMerger().mergeRowLists(rows, repairedRows.output().toByteArray());
-        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
-        List<Atom> expected = RowCodec.decodeLiveAtoms(
-                new ReadResultBuilder().build(command, merged).rows(), nowSeconds);
+        List<Atom> expected =
+                mergeCopies(key, List.of(rows, repairedRows.output().toByteArray()));
         if (!expected.equals(getLiveAtoms(key, nodeId))) {
             throw new AssertionError(
                     "a copy is incomplete below the watermark: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"

@@ -11,6 +11,7 @@ import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.History;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -29,6 +30,7 @@ final class CopyLossFaults {
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
     private static final String LOG_SUFFIX = ".wal";
     private static final int MAX_LOG_FLIP_COUNT = 32;
+    private static final int MAX_BACKUP_COUNT = 3;
 
     private record Backup(SimulatedNode node, long diskId, SimulatedDisk.Image image) {}
 
@@ -38,8 +40,8 @@ final class CopyLossFaults {
     private final Supervisor supervisor;
     private final OperatorActions operator;
     private final RandomGenerator random;
+    private final List<Backup> backups = new ArrayList<>();
     private boolean isCopyLost;
-    private @Nullable Backup backup;
     private @Nullable SimulatedNode corruptNode;
 
     CopyLossFaults(SimulatedCluster cluster, FaultTimer timer, Supervisor supervisor, OperatorActions operator) {
@@ -83,22 +85,26 @@ final class CopyLossFaults {
         });
     }
 
-    /** Copies one disk per run, for {@link #restoreBackup}. */
+    /** Copies a disk for {@link #restoreBackup}. Other copies may be lost and rebuilt, and ranges move, until then. */
     void backUpDisk() {
-        cluster.drawNode(node -> backup == null && node.isServing() && !node.isLeaving())
-                .ifPresent(node -> backup = new Backup(
-                        node, node.getDiskId(), node.getMachine().getDisk().createImage()));
+        cluster.drawNode(node -> node.isServing() && !node.isLeaving() && backups.size() < MAX_BACKUP_COUNT)
+                .ifPresent(node -> {
+                    LOGGER.info("backing up the disk of {}", node);
+                    backups.add(new Backup(
+                            node, node.getDiskId(), node.getMachine().getDisk().createImage()));
+                });
     }
 
-    /** Restores the copy unless another copy is lost, or its disk is no longer a member's. Returns whether it did. */
+    /** Restores a random backup of a staying member's disk, unless another copy is lost. Returns whether it did. */
     boolean restoreBackup() {
-        Backup restored = backup;
-        if (restored == null || isCopyLost || cluster.getLatestMetadata().getNodeByDiskId(restored.diskId()) == null) {
+        backups.removeIf(backup ->
+                backup.node().isLeaving() || cluster.getLatestMetadata().getNodeByDiskId(backup.diskId()) == null);
+        if (backups.isEmpty() || isCopyLost) {
             return false;
         }
-        isCopyLost = true;
-        history.recordCopyLoss();
-        restoreImage(restored.node(), restored.image());
+        Backup backup = backups.get(random.nextInt(backups.size()));
+        recordLoss(backup.node());
+        restoreImage(backup.node(), backup.image());
         return true;
     }
 
@@ -156,12 +162,14 @@ final class CopyLossFaults {
 
     private Optional<SimulatedNode> drawVictim() {
         Optional<SimulatedNode> victim = cluster.drawNode(node -> !isCopyLost && node.isServing() && !node.isLeaving());
-        victim.ifPresent(node -> {
-            isCopyLost = true;
-            operator.setProtectedNode(node);
-            history.recordCopyLoss();
-        });
+        victim.ifPresent(this::recordLoss);
         return victim;
+    }
+
+    private void recordLoss(SimulatedNode node) {
+        isCopyLost = true;
+        operator.setProtectedNode(node);
+        history.recordCopyLoss();
     }
 
     private void awaitRecovery() {

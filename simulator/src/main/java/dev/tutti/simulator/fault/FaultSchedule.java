@@ -72,7 +72,10 @@ public final class FaultSchedule {
         }
         losses = new CopyLossFaults(cluster, timer, supervisor, operator);
         if (isRedundant) {
-            enableSome(losses::backUpDisk);
+            enableSome(losses::backUpDisk, () -> {
+                losses.restoreBackup();
+                losses.backUpDisk();
+            });
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
         }

@@ -54,7 +54,7 @@ public sealed interface Operation {
      *
      * @param coverage accepts the cells about which the page makes a statement
      * @param nowSeconds the coordinator's time, which decided expiry
-     * @param isListing whether this stands for a listing that omitted the partition, which repairs nothing
+     * @param isRepaired whether later reads must show as much; not so after a listing or an inspection of storage
      */
     record Read(
             PartitionKey key,
@@ -62,13 +62,13 @@ public sealed interface Operation {
             Predicate<Cell> coverage,
             long nowSeconds,
             List<Atom> liveAtoms,
-            boolean isListing)
+            boolean isRepaired)
             implements Operation {
         @Override
         public String toString() {
             List<Integer> rows =
                     Cell.ALL.stream().filter(coverage).map(Cell::row).distinct().toList();
-            return span + (isListing ? " not listed" : " read rows " + rows + " -> " + liveAtoms);
+            return span + " read rows " + rows + " -> " + liveAtoms;
         }
     }
 }

@@ -112,7 +112,7 @@ final class PartitionChecker {
             bound = selectGreater(bound, findEarlierBound(read, cell));
             observedAtom = bound == null ? shownAtom : requireAtOrAbove(bound, read, cell, shownAtom);
         }
-        if (observedAtom != null && read.span().isMajority() && !read.isListing()) {
+        if (observedAtom != null && read.span().isMajority() && read.isRepaired()) {
             List<Bound> observations = getList(observationsByCell, cell);
             if (observations.isEmpty()
                     || isAbove(observedAtom, observations.getLast().atom())) {

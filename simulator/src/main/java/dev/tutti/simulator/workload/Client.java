@@ -153,7 +153,7 @@ public final class Client {
                 cell -> cell.row() == Cell.STATIC_ROW || coveredRows[cell.row()],
                 command.nowSeconds(),
                 atoms,
-                false));
+                true));
         long liveRowCount = atoms.stream()
                 .mapToInt(Atom::firstRow)
                 .filter(row -> row != Cell.STATIC_ROW)
@@ -202,7 +202,7 @@ public final class Client {
                         knownKeys.stream()
                                 .filter(key -> !keys.contains(key))
                                 .forEach(key ->
-                                        record(new Operation.Read(key, wholeSpan, _ -> true, 0, List.of(), true)));
+                                        record(new Operation.Read(key, wholeSpan, _ -> true, 0, List.of(), false)));
                     }
                     return keys;
                 });

@@ -38,7 +38,7 @@ class HistoryTest {
     void acceptsOldValueFromReadThatOverlapsWrite() {
         Supplier<Span> span = history.beginSpan("node", QUORUM);
         write(QUORUM, Outcome.ACKNOWLEDGED, NEW_VALUE);
-        history.add(new Operation.Read(KEY, span.get(), _ -> true, 0, List.of(), false));
+        history.add(new Operation.Read(KEY, span.get(), _ -> true, 0, List.of(), true));
         requireAcceptance();
     }
 
@@ -104,7 +104,7 @@ class HistoryTest {
 
     private void read(ConsistencyLevel consistency, Atom... atoms) {
         Span span = history.beginSpan("node", consistency).get();
-        history.add(new Operation.Read(KEY, span, _ -> true, 0, List.of(atoms), false));
+        history.add(new Operation.Read(KEY, span, _ -> true, 0, List.of(atoms), true));
     }
 
     private void requireAcceptance() {
