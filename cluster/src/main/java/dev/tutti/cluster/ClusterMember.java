@@ -80,11 +80,15 @@ public final class ClusterMember implements ClusterService {
                 context.toNanos(SEED_CHECK_INTERVALS), () -> fetchFromSeedsIfIsolated(settings.seeds()));
     }
 
-    /** Every member that this node knows may have left while it was away, in which case no gossip reaches it. */
+    /**
+     * Every member that this node knows may have left while it was away, in which case no gossip reaches it. The nodes
+     * that it still sees may have been removed without knowing it, too.
+     */
     private void fetchFromSeedsIfIsolated(List<String> seeds) {
         List<NodeInfo> nodes = getMetadata().getNodes();
-        if (nodes.size() > 1
-                && nodes.stream().noneMatch(node -> node.id() != localNode.id() && board.isAlive(node.id()))) {
+        boolean isAlone = nodes.size() > 1
+                && nodes.stream().noneMatch(node -> node.id() != localNode.id() && board.isAlive(node.id()));
+        if (isAlone || !proposer.hasLiveMajority(getMetadata())) {
             seeds.forEach(seed -> fetcher.noticeEpoch(context.log().getHeadEpoch() + 1, seed));
         }
     }

@@ -243,6 +243,35 @@ class MembershipTest {
     }
 
     @Test
+    void stopsRemovedNodesThatSeeOnlyEachOther() {
+        TestCluster cluster = TestCluster.start(5);
+        List<Node> removed = List.of(cluster.get(3), cluster.get(4));
+        List<Node> founders = List.copyOf(cluster.nodes.subList(0, 3));
+        Node successor = cluster.addNode("rack0");
+        for (Node node : removed) {
+            node.machine.killProcess();
+            node.start(List.of(successor.getAddress()), null);
+        }
+        cluster.waitUntilFormed(TIMEOUT);
+        cluster.isolate(removed);
+        cluster.runForSeconds(30);
+        removed.forEach(node -> founders.getFirst().propose(new RingChange.RemoveNode(node.getId())));
+        successor.start();
+        for (Node founder : founders) {
+            successor.propose(new RingChange.Decommission(founder.getId()));
+            cluster.waitForFailure(founder.getService().getTermination());
+            founder.machine.killProcess();
+        }
+
+        cluster.simulation.getNetwork().heal();
+
+        cluster.waitUntil(
+                TIMEOUT,
+                () -> removed.stream()
+                        .allMatch(node -> node.getService().getTermination().isCompletedExceptionally()));
+    }
+
+    @Test
     void restoresDamagedMetadataFromSeeds() {
         TestCluster cluster = TestCluster.start(3);
         Node node = cluster.get(0);

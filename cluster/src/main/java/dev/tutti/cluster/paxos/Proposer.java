@@ -99,7 +99,8 @@ public final class Proposer {
                 + " voted; if they are lost for good, run tutti recover-metadata";
     }
 
-    private boolean hasLiveMajority(ClusterMetadata metadata) {
+    /** Returns whether this node sees a majority of the acceptors of metadata alive. */
+    public boolean hasLiveMajority(ClusterMetadata metadata) {
         return metadata.getAcceptorIds().stream().filter(liveness::isAlive).count()
                 >= PaxosProtocol.getMajority(metadata);
     }

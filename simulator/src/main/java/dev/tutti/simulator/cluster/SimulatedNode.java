@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,10 +71,21 @@ public final class SimulatedNode {
         return dataNode != null;
     }
 
-    /** Returns whether every other node that this start has as a seed has left for good. */
-    public boolean hasLostAllSeeds() {
-        return seeds.stream().anyMatch(SimulatedNode::isRetired)
-                && seeds.stream().allMatch(seed -> seed.isRetired || seed.equals(this));
+    /**
+     * Returns whether the node is not a member that the cluster would contact, and knows no address that could tell it
+     * so: its seeds, and the members in its metadata, have all left.
+     */
+    public boolean hasLostAllContacts() {
+        if (!isServing()) {
+            return seeds.stream().anyMatch(SimulatedNode::isRetired)
+                    && seeds.stream().allMatch(seed -> seed.isRetired || seed.equals(this));
+        }
+        return findMember() == null
+                && getMetadata().getNodeByAddress(getAddress()) != null
+                && Stream.concat(
+                                seeds.stream().map(SimulatedNode::getAddress),
+                                getMetadata().getNodes().stream().map(NodeInfo::address))
+                        .allMatch(address -> cluster.getLatestMetadata().getNodeByAddress(address) == null);
     }
 
     /** Returns whether the node is out of service for good. */

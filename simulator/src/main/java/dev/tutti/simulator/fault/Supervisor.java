@@ -52,8 +52,8 @@ final class Supervisor {
     }
 
     private void restartStoppedNodes() {
-        // A node without metadata knows only its seeds, so it needs a restart with new ones.
-        cluster.listNodes(node -> node.isRunning() && !node.isServing() && node.hasLostAllSeeds())
+        // Only a restart with current seeds can tell such a node where the cluster is.
+        cluster.listNodes(node -> node.isRunning() && node.hasLostAllContacts())
                 .forEach(node -> node.getMachine().killProcess());
         for (SimulatedNode node : cluster.listNodes(candidate -> !candidate.isRunning())) {
             if (restartingNodes.add(node)) {
