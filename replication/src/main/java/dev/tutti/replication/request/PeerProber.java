@@ -45,9 +45,13 @@ final class PeerProber {
     }
 
     private void sendProbe(Peer peer) {
-        // Gossip reports the return of a node that it has declared down.
-        if (!shard.cluster().isAlive(peer.nodeId)) {
+        if (shard.metadata().get().getNode(peer.nodeId) == null) {
             stopProbing(peer);
+            return;
+        }
+        // Gossip may report the node's return before this shard can connect, so a probe must still confirm it.
+        if (!shard.cluster().isAlive(peer.nodeId)) {
+            retryProbe(peer);
             return;
         }
         var probe = shard.rpc().call(peer.endpoint, PROBE, true, timeoutNanos);
@@ -55,11 +59,15 @@ final class PeerProber {
             if (failure == null) {
                 stopProbing(peer);
             } else {
-                unresponsiveEndpoints.add(peer.endpoint);
-                shard.loop().schedule(RETRY_DELAY_NANOS, () -> sendProbe(peer));
+                retryProbe(peer);
             }
             return null;
         }));
+    }
+
+    private void retryProbe(Peer peer) {
+        unresponsiveEndpoints.add(peer.endpoint);
+        shard.loop().schedule(RETRY_DELAY_NANOS, () -> sendProbe(peer));
     }
 
     private void stopProbing(Peer peer) {

@@ -40,6 +40,20 @@ class UnresponsivePeerTest {
     }
 
     @Test
+    void keepsRefusingWhenGossipReconnectsBeforeTheShards() {
+        scenario.simulation.getNetwork().setDropFilter(message -> !message.isLocal());
+        assertThat(write(ConsistencyLevel.QUORUM, 1)).isEqualTo(Outcome.UNKNOWN);
+        scenario.simulation.runFor(TIMEOUT.multipliedBy(5));
+
+        dropShardMessagesTo(
+                scenario.getNode(1).getAddress(), scenario.getNode(2).getAddress());
+        scenario.simulation.runUntil(() -> scenario.cluster.getNodes().stream()
+                .allMatch(node -> coordinator.getDataNode().getCluster().isAlive(node.getNodeId())));
+
+        assertThat(write(ConsistencyLevel.QUORUM, 2)).isEqualTo(Outcome.REFUSED);
+    }
+
+    @Test
     void sendsNoFurtherReadToSilentReplica() {
         dropShardMessagesTo();
         readAtQuorum();
