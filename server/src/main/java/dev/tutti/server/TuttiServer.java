@@ -16,7 +16,8 @@ import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
-import dev.tutti.server.runtime.HugePages;
+import dev.tutti.server.runtime.HeapTuner;
+import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
@@ -43,6 +44,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
+    private static final Duration HEAP_TUNING_INTERVAL = Duration.ofSeconds(2);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
     /** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
@@ -108,9 +110,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private void launch() throws IOException {
         Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
-        if (Boolean.getBoolean("tutti.collapseHeap")) {
-            Thread.ofPlatform().daemon().name("tutti-huge-pages").start(HugePages::collapseHeap);
-        }
+        NodeThreads.createThreadFactory("tutti-heap-tuner-", true)
+                .newThread(this::tuneHeapUntilStopped)
+                .start();
         try {
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
@@ -200,6 +202,13 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     @Override
     public Optional<Instant> getCertificateExpiry() {
         return stack.getTls().getCertificateExpiry();
+    }
+
+    private void tuneHeapUntilStopped() {
+        var tuner = new HeapTuner(configuration.node().shards());
+        do {
+            tuner.tuneHeap();
+        } while (stopSignal.sleep(HEAP_TUNING_INTERVAL));
     }
 
     private Member requireMember() {

@@ -74,10 +74,10 @@ final class Linux {
         }
     }
 
-    /** Returns whether the kernel now backs the range with huge pages. */
-    static boolean collapsePages(long address, long byteCount) {
+    /** Asks for huge pages behind the range, which the kernel copies there. If it declines, the range stays as it is. */
+    static void collapsePages(long address, long byteCount) {
         try {
-            return (int) Functions.MADVISE.invokeExact(address, byteCount, MADV_COLLAPSE) == 0;
+            var _ = (int) Functions.MADVISE.invokeExact(address, byteCount, MADV_COLLAPSE);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call madvise", e);
         }
