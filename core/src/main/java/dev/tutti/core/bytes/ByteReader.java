@@ -108,6 +108,13 @@ public final class ByteReader {
         return byteCount == 0 ? Bytes.EMPTY : Arrays.copyOfRange(array, offset, offset + byteCount);
     }
 
+    /** Skips a field written by {@link ByteWriter#writeSizedBytes}, and compares it with other as unsigned bytes. */
+    public int compareSizedBytes(byte[] other) {
+        int length = readVarInt();
+        int offset = skip(length);
+        return Arrays.compareUnsigned(array, offset, offset + length, other, 0, other.length);
+    }
+
     /** Reads a field written by {@link ByteWriter#writeSizedBytes}. */
     public byte[] readSizedBytes() {
         return readBytes(readVarInt());

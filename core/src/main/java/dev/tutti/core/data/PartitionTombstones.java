@@ -18,7 +18,13 @@ public final class PartitionTombstones {
 
     private long partitionDeletionTimestamp = Atoms.NO_DELETION;
 
+    /** The last range tombstone, which is not in rangeDeletions yet. A queue's next one usually replaces it. */
+    private @Nullable RowSlice pendingSlice;
+
+    private long pendingTimestamp;
+
     public void clear() {
+        pendingSlice = null;
         partitionDeletionTimestamp = Atoms.NO_DELETION;
         if (!rangeDeletions.isEmpty()) {
             rangeDeletions.clear();
@@ -34,6 +40,7 @@ public final class PartitionTombstones {
         long deletionTimestamp = partitionDeletionTimestamp;
         byte kind = row.keyKind();
         if (kind == RowKeys.REGULAR) {
+            applyPendingDeletion();
             return rangeDeletions.isEmpty()
                     ? deletionTimestamp
                     : Math.max(deletionTimestamp, getRangeDeletion(rangeDeletions.floorEntry(row.copyKey())));
@@ -42,10 +49,25 @@ public final class PartitionTombstones {
             if (kind == RowKeys.PARTITION_TOMBSTONE) {
                 partitionDeletionTimestamp = atom.timestamp();
             } else {
-                addRangeDeletion(RowKeys.decodeRangeTombstone(row), atom.timestamp());
+                recordRangeDeletion(RowKeys.decodeRangeTombstone(row), atom.timestamp());
             }
         }
         return deletionTimestamp;
+    }
+
+    private void recordRangeDeletion(RowSlice slice, long timestamp) {
+        if (pendingSlice != null && (timestamp < pendingTimestamp || !slice.contains(pendingSlice))) {
+            applyPendingDeletion();
+        }
+        pendingSlice = slice;
+        pendingTimestamp = timestamp;
+    }
+
+    private void applyPendingDeletion() {
+        if (pendingSlice != null) {
+            addRangeDeletion(pendingSlice, pendingTimestamp);
+            pendingSlice = null;
+        }
     }
 
     private void addRangeDeletion(RowSlice slice, long timestamp) {

@@ -50,7 +50,7 @@ public final class ReadResultBuilder {
 
     /** Adds the current row, which is not regular. Header rows come in ascending order in either direction. */
     public void addHeaderRow(RowCursor row) {
-        if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(RowKeys.decodeRangeTombstone(row))) {
+        if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(row)) {
             appendVisibleAtoms(row);
             headerLength = output.length();
         }
@@ -162,8 +162,13 @@ public final class ReadResultBuilder {
                         || !command.hiddenColumnIds().contains(candidate.columnId()));
     }
 
-    private boolean overlapsSlices(RowSlice deleted) {
-        return command.slices().stream()
-                .anyMatch(slice -> !slice.intersect(deleted).isEmpty());
+    private boolean overlapsSlices(RowCursor rangeTombstone) {
+        List<RowSlice> slices = command.slices();
+        for (int index = 0; index < slices.size(); index++) {
+            if (RowKeys.overlapsRangeTombstone(rangeTombstone, slices.get(index))) {
+                return true;
+            }
+        }
+        return false;
     }
 }

@@ -55,6 +55,12 @@ public final class RowKeys {
         return RowSlice.readFrom(new ByteReader(row.array(), row.keyOffset() + 1, row.keyLength() - 1));
     }
 
+    /** Returns whether the current row, a range tombstone, deletes a part of slice. Allocates nothing. */
+    public static boolean overlapsRangeTombstone(RowCursor row, RowSlice slice) {
+        var bounds = new ByteReader(row.array(), row.keyOffset() + 1, row.keyLength() - 1);
+        return bounds.compareSizedBytes(slice.end()) < 0 && bounds.compareSizedBytes(slice.start()) > 0;
+    }
+
     /** Returns the least key above key. */
     public static byte[] computeSuccessor(byte[] key) {
         return Arrays.copyOf(key, key.length + 1);

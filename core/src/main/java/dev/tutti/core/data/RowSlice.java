@@ -21,6 +21,10 @@ public record RowSlice(byte[] start, byte[] end) {
         return Arrays.compareUnsigned(start, end) >= 0;
     }
 
+    public boolean contains(RowSlice other) {
+        return Arrays.compareUnsigned(start, other.start) <= 0 && Arrays.compareUnsigned(end, other.end) >= 0;
+    }
+
     /** Returns the rows in both slices; the result may be empty. */
     public RowSlice intersect(RowSlice other) {
         return new RowSlice(

@@ -6,7 +6,6 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.KeySelection;
-import java.util.Arrays;
 
 /**
  * An index over consecutive blocks, searched in its stored form. A segment's index lists data blocks and has a Bloom
@@ -173,18 +172,12 @@ final class BlockIndex {
             return order;
         }
         ByteReader keys = openKey(entry);
-        order = compareSizedBytes(keys, key.bytes());
-        return order != 0 ? order : compareSizedBytes(keys, rowKey);
+        order = keys.compareSizedBytes(key.bytes());
+        return order != 0 ? order : keys.compareSizedBytes(rowKey);
     }
 
     private ByteReader openKey(int entry) {
         int offset = keysStart + Bytes.getInt(content, getEntryStart(entry) + KEY_OFFSET);
         return new ByteReader(content, offset, content.length - offset);
-    }
-
-    private int compareSizedBytes(ByteReader input, byte[] other) {
-        int length = input.readVarInt();
-        int offset = input.skip(length);
-        return Arrays.compareUnsigned(content, offset, offset + length, other, 0, other.length);
     }
 }
