@@ -27,6 +27,12 @@ public final class Compactor {
     /** Below this many memtables of input, a second output file costs more than it saves repair. */
     private static final int MIN_SEPARATED_MEMTABLE_COUNT = 2;
 
+    /**
+     * From this many files on, compaction is as urgent as a flush, since writes are about to be throttled. Transfers
+     * stop adding files below it.
+     */
+    private static final int MIN_UNPACED_FILE_COUNT = 36;
+
     private final StorageTasks tasks;
     private final Catalog catalog;
     private final DamageTracker damage;
@@ -57,7 +63,7 @@ public final class Compactor {
         List<LiveFile> pinnedFiles = view.files();
         long discardSequence = view.discardSequence();
         return createJob(view, inputIds, policy)
-                .run(tasks, JobKind.COMPACTION)
+                .run(tasks, this::getJobKind)
                 .thenCompose(outputs -> catalog.edit(
                         outputs,
                         // Discards that were committed meanwhile apply to the outputs.
@@ -69,6 +75,10 @@ public final class Compactor {
                     }
                     catalog.unpin(pinnedFiles);
                 });
+    }
+
+    private JobKind getJobKind() {
+        return catalog.getView().files().size() >= MIN_UNPACED_FILE_COUNT ? JobKind.FLUSH : JobKind.COMPACTION;
     }
 
     private RewriteJob createJob(View view, List<Long> inputIds, RetentionPolicy policy) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies rows into new files, in slices, for a flush or a compaction. */
@@ -32,9 +33,13 @@ public final class RewriteJob {
         this.writers = writers;
     }
 
-    /** Completes with the durable files, which are not in the manifest yet. Deletes them if it fails. */
-    public CompletableFuture<List<SortedFile>> run(StorageTasks tasks, JobKind kind) {
-        return Futures.repeatWhile(tasks.getLoop(), () -> tasks.runPaced(kind, this::runSlice))
+    /**
+     * Completes with the durable files, which are not in the manifest yet. Deletes them if it fails.
+     *
+     * @param kind returns how the scheduler treats the next slice
+     */
+    public CompletableFuture<List<SortedFile>> run(StorageTasks tasks, Supplier<JobKind> kind) {
+        return Futures.repeatWhile(tasks.getLoop(), () -> tasks.runPaced(kind.get(), this::runSlice))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         outputs.forEach(file -> tasks.runCleanup(file::close));

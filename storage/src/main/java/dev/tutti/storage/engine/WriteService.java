@@ -219,7 +219,7 @@ final class WriteService implements WriteAheadLog.Applier {
     private CompletableFuture<List<SortedFile>> writeMemtable(Memtable flushed) {
         SortedFileWriter writer = store.createWriter();
         var rows = new MergedPartitions(List.of(flushed.scan(KeySelection.selectTables(null, settings.rangeCount()))));
-        return new RewriteJob(rows, writer::addRow, List.of(writer)).run(tasks, JobKind.FLUSH);
+        return new RewriteJob(rows, writer::addRow, List.of(writer)).run(tasks, () -> JobKind.FLUSH);
     }
 
     private void finishFlush(List<SortedFile> files, Manifest.Checkpoint checkpoint) {
