@@ -3,12 +3,13 @@ package dev.tutti.storage;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The limits of one shard's engine. Heap use is about 3 * memtableBytes + partitionCacheBytes + indexCacheBytes.
+ * The limits of one shard's engine. Heap use is about 3 * memtableBytes + partitionCacheBytes.
  *
  * @param rangeCount the ring's range count, a power of two
  * @param memtableBytes a memtable is flushed at this size
- * @param partitionCacheBytes the size of the cache of merged partitions
- * @param indexCacheBytes the size of the cache of block indexes and filters
+ * @param partitionCacheBytes the size of the cache of merged partitions, less what cached indexes occupy, but at least
+ *     a sixteenth of it
+ * @param indexCacheBytes the most that cached block indexes and filters occupy
  * @param blockBytes the uncompressed size at which a data block ends
  * @param logSegmentBytes a multiple of 4096; a data directory keeps the value it was created with
  * @param maxLogBytes a memtable is flushed once its log is this long, which bounds recovery time
@@ -44,12 +45,12 @@ public record StorageSettings(
     /** Returns the production settings for an engine that may keep heapBytes of live objects. */
     public static StorageSettings createDefault(int rangeCount, long heapBytes) {
         long memtableBytes = Math.clamp(heapBytes / 10, MIB, 64 * MIB);
-        long indexCacheBytes = heapBytes / 10;
+        long cacheBytes = Math.max(0, heapBytes - 3 * memtableBytes);
         return new StorageSettings(
                 rangeCount,
                 memtableBytes,
-                Math.max(0, heapBytes - 3 * memtableBytes - indexCacheBytes),
-                indexCacheBytes,
+                cacheBytes,
+                cacheBytes / 8 * 7,
                 4 * KIB,
                 8 * MIB,
                 128 * MIB,

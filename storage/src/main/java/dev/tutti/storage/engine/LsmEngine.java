@@ -86,7 +86,7 @@ public final class LsmEngine implements StorageEngine {
         catalog =
                 new Catalog(tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
         damage = new DamageTracker(catalog, rangeCount, recovered.manifest().damage());
-        reads = new ReadService(tasks, catalog, damage, settings);
+        reads = new ReadService(tasks, catalog, damage, store, settings);
         scans = new ScanService(tasks, catalog, damage, rangeCount);
         writes = new WriteService(
                 tasks, manifestFile.fileSystem(), catalog, reads.getCache(), settings, recovered, this::onFilesAdded);

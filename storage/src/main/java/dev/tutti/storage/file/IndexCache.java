@@ -1,6 +1,7 @@
 package dev.tutti.storage.file;
 
 import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ final class IndexCache {
 
     private final long capacityBytes;
     private final ArrayDeque<Slot> slots = new ArrayDeque<>();
-    private long sizeBytes;
+
+    private final AtomicLong sizeBytes = new AtomicLong();
 
     IndexCache(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -22,9 +24,9 @@ final class IndexCache {
     synchronized void add(AtomicReferenceArray<@Nullable BlockIndex> segments, int segment, BlockIndex index) {
         if (segments.compareAndSet(segment, null, index)) {
             slots.add(new Slot(segments, segment));
-            sizeBytes += index.getSizeBytes();
+            sizeBytes.addAndGet(index.getSizeBytes());
         }
-        while (sizeBytes > capacityBytes) {
+        while (sizeBytes.get() > capacityBytes) {
             evict(slots.remove());
         }
     }
@@ -40,11 +42,11 @@ final class IndexCache {
     private void evict(Slot slot) {
         BlockIndex index = slot.segments().getAndSet(slot.segment(), null);
         if (index != null) {
-            sizeBytes -= index.getSizeBytes();
+            sizeBytes.addAndGet(-index.getSizeBytes());
         }
     }
 
-    synchronized long getSizeBytes() {
-        return sizeBytes;
+    long getSizeBytes() {
+        return sizeBytes.get();
     }
 }

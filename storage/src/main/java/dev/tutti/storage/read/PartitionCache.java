@@ -32,6 +32,7 @@ public final class PartitionCache {
     /** An entry that outgrows its array gets one spare byte per this many. */
     private static final int GROWTH_DIVISOR = 16;
 
+    private static final int MIN_CAPACITY_DIVISOR = 16;
     private static final int USE_COUNT_MASK = 3;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int CAPACITY_BYTES_PER_SLOT = 192;
@@ -54,8 +55,9 @@ public final class PartitionCache {
     private final int mask;
     private final int[] rangeGenerations;
     private final RowSplice splice = new RowSplice();
-    private final long capacityBytes;
+    private final long maxCapacityBytes;
     private final int maxPartitionBytes;
+    private long capacityBytes;
     private long sizeBytes;
     private int entryCount;
     private int handStepCount;
@@ -67,6 +69,7 @@ public final class PartitionCache {
         entries = new byte[slotCount][];
         mask = slotCount - 1;
         rangeGenerations = new int[rangeCount];
+        maxCapacityBytes = capacityBytes;
         this.capacityBytes = capacityBytes;
         this.maxPartitionBytes = maxPartitionBytes;
         sizeBytes = (long) slotCount * SLOT_BYTES;
@@ -152,6 +155,11 @@ public final class PartitionCache {
             sizeBytes += newEntry.length - entry.length;
             evictExcess();
         }
+    }
+
+    /** Leaves byteCount of the capacity to another cache, from the next insertion on. */
+    void setReservedBytes(long byteCount) {
+        capacityBytes = Math.max(maxCapacityBytes / MIN_CAPACITY_DIVISOR, maxCapacityBytes - byteCount);
     }
 
     /** Forgets the ranges' partitions, in time independent of their number. */

@@ -14,6 +14,7 @@ import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
+import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.WouldBlockException;
 import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.RowChunks;
@@ -38,6 +39,7 @@ public final class ReadService {
     private final StorageTasks tasks;
     private final Catalog catalog;
     private final DamageTracker damage;
+    private final FileStore store;
     private final PartitionCache cache;
     private final int maxCachedPartitionBytes;
     private final ReadResultBuilder builder = new ReadResultBuilder();
@@ -51,7 +53,9 @@ public final class ReadService {
     private long diskReadCount;
     private long blockCount;
 
-    public ReadService(StorageTasks tasks, Catalog catalog, DamageTracker damage, StorageSettings settings) {
+    public ReadService(
+            StorageTasks tasks, Catalog catalog, DamageTracker damage, FileStore store, StorageSettings settings) {
+        this.store = store;
         this.tasks = tasks;
         this.catalog = catalog;
         this.damage = damage;
@@ -126,8 +130,14 @@ public final class ReadService {
             failRead(e, callback);
             return;
         }
-        loopReader.fillCache(cache, command.key());
+        fillCache(loopReader, command.key());
         callback.onResult(result);
+    }
+
+    /** Indexes come first: one of them saves a disk read for all of its thousands of partitions. */
+    private void fillCache(PartitionReader reader, PartitionKey key) {
+        cache.setReservedBytes(store.getCachedIndexBytes());
+        reader.fillCache(cache, key);
     }
 
     private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
@@ -157,7 +167,7 @@ public final class ReadService {
                     if (hasSucceeded
                             && catalog.isCurrent(view)
                             && version.equals(activeMemtable.getVersion(command.key()))) {
-                        reader.fillCache(cache, command.key());
+                        fillCache(reader, command.key());
                     }
                     blockCount += reader.takeBlockCount();
                     if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
