@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 /** A node's event loops, and the threads that block for them. Thread-safe. */
 public final class NodeThreads implements AutoCloseable {
     /** The number of concurrent disk reads, which keeps a solid-state disk's queue full. */
-    private static final int READ_THREADS_PER_SHARD = 16;
+    private static final int READ_THREADS_PER_SHARD = 32;
 
     private static final int BACKGROUND_THREADS_PER_SHARD = 2;
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
