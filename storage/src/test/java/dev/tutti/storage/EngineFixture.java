@@ -22,6 +22,7 @@ import dev.tutti.storage.rows.KeySelection;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -45,6 +46,9 @@ final class EngineFixture {
 
     /** Compaction slices wait for this. */
     CompletableFuture<Void> compactionGate = CompletableFuture.completedFuture(null);
+
+    /** Slices of other kinds wait for this long. */
+    Duration sliceDelay = Duration.ZERO;
 
     private final StorageSettings settings;
 
@@ -83,9 +87,12 @@ final class EngineFixture {
         return new BackgroundScheduler() {
             @Override
             public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
-                return kind == JobKind.COMPACTION
-                        ? compactionGate.thenCompose(_ -> scheduler.runBlocking(kind, slice))
-                        : scheduler.runBlocking(kind, slice);
+                if (kind == JobKind.COMPACTION) {
+                    return compactionGate.thenCompose(_ -> scheduler.runBlocking(kind, slice));
+                }
+                return sliceDelay.isZero()
+                        ? scheduler.runBlocking(kind, slice)
+                        : loop.delay(sliceDelay.toNanos()).thenCompose(_ -> scheduler.runBlocking(kind, slice));
             }
 
             @Override

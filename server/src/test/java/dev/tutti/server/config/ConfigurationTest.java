@@ -129,12 +129,12 @@ class ConfigurationTest {
 
         long shardBytes = 3 * storage.memtableBytes()
                 + storage.partitionCacheBytes()
-                + storage.indexCacheBytes()
                 + budget.computeHintBytes()
                 + budget.createRequestSettings(0).maxInFlightBytes()
                 + budget.createCqlSettings().maxInFlightBytesPerShard();
 
         assertThat(2 * shardBytes).isLessThan(heapBytes * 2 / 3);
+        assertThat(storage.indexCacheBytes()).isLessThan(storage.partitionCacheBytes());
     }
 
     @Test

@@ -1,0 +1,67 @@
+package dev.tutti.replication.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.simulation.Simulation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LargeWriteQueueTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Mutation MUTATION = new Mutation(PartitionKey.of(1, new byte[1]), new byte[3 << 20]);
+
+    private final Simulation simulation = new Simulation(1);
+    private final LargeWriteQueue queue = new LargeWriteQueue(
+            simulation.addMachine("127.0.11.1").startProcess().getLoop(0), TIMEOUT);
+    private final List<RequestCallback<WriteAcknowledgement>> startedWrites = new ArrayList<>();
+    private final List<Object> outcomes = new ArrayList<>();
+
+    @Test
+    void startsWaitingWriteWhenEarlierOneEnds() {
+        addWrites(4);
+        assertThat(startedWrites).hasSize(2);
+        assertThat(queue.getWaitingBytes()).isEqualTo(2L * MUTATION.rows().length);
+
+        startedWrites.getFirst().onSuccess(WriteAcknowledgement.DURABLE);
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(startedWrites).hasSize(3);
+        assertThat(outcomes).containsExactly(WriteAcknowledgement.DURABLE);
+    }
+
+    @Test
+    void refusesWritesThatWaitedBeyondTimeoutWithoutStartingThem() {
+        addWrites(4);
+        simulation.runFor(TIMEOUT.plusMillis(100));
+
+        startedWrites.getFirst().onFailure(new RequestFailure.Failed(2, 0, 1, "a replica failed"));
+        simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(startedWrites).hasSize(2);
+        assertThat(outcomes)
+                .hasExactlyElementsOfTypes(
+                        RequestFailure.Failed.class, RequestFailure.Overloaded.class, RequestFailure.Overloaded.class);
+        assertThat(queue.getWaitingBytes()).isZero();
+    }
+
+    private void addWrites(int writeCount) {
+        var callback = new RequestCallback<WriteAcknowledgement>() {
+            @Override
+            public void onSuccess(WriteAcknowledgement acknowledgement) {
+                outcomes.add(acknowledgement);
+            }
+
+            @Override
+            public void onFailure(RequestFailure failure) {
+                outcomes.add(failure);
+            }
+        };
+        for (int index = 0; index < writeCount; index++) {
+            queue.add(MUTATION, callback, startedWrites::add);
+        }
+    }
+}
