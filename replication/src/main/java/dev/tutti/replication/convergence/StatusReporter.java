@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence;
 
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.convergence.ConvergenceStatus.LaggingPeer;
 import dev.tutti.replication.convergence.ConvergenceStatus.Move;
@@ -33,7 +34,10 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgre
         return new ConvergenceStatus(
                 table.getReplicas().size(),
                 minWatermark,
-                computeLagMillis(minWatermark, wallMicros),
+                table.getKeyspaces().stream()
+                        .mapToLong(keyspace -> computeLagMillis(keyspace, wallMicros))
+                        .max()
+                        .orElse(0),
                 !findings.hasBacklog,
                 listLaggingPeers(findings.lag, wallMicros),
                 unreadyRanges,
@@ -41,9 +45,21 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgre
                 counters);
     }
 
-    /** A range that has no watermark yet lags since its first table was created. */
+    private long computeLagMillis(KeyspaceReplicas keyspace, long wallMicros) {
+        long minWatermark = keyspace.getReplicas().stream()
+                .mapToLong(replica -> replica.durableWatermark)
+                .min()
+                .orElse(wallMicros);
+        return computeLagMillis(minWatermark, context.getMetadata().getTables(keyspace.keyspaceId), wallMicros);
+    }
+
     private long computeLagMillis(long stamp, long wallMicros) {
-        long firstTableMicros = context.getMetadata().getTables().stream()
+        return computeLagMillis(stamp, context.getMetadata().getTables(), wallMicros);
+    }
+
+    /** A range that has no watermark yet lags since the first of its tables was created. */
+    private static long computeLagMillis(long stamp, List<TableMetadata> tables, long wallMicros) {
+        long firstTableMicros = tables.stream()
                 .mapToLong(definition -> definition.gracePolicy().creationMicros())
                 .min()
                 .orElse(wallMicros);
