@@ -22,8 +22,8 @@ import java.util.List;
 
 /** Runs steps one after another under the zolt workload, whose every answer is checked, and then reads all data back. */
 final class CheckedLoad {
-    private static final int RATE = 200;
-    private static final int LISTENER_COUNT = 300;
+    private static final int RATE = Integer.getInteger("load.rate", 200);
+    private static final int LISTENER_COUNT = Integer.getInteger("load.listenerCount", 300);
     private static final long SEED = 1;
 
     private record Step(String name, boolean killsNode, BenchRun.Action action) {}

@@ -24,7 +24,7 @@ class RingChangeTest {
                         cluster.waitForStatus("node 8 has ranges", status -> hasRanges(status, cluster, 8));
                     })
                     // Nodes 2 and 8, a source and a receiver, share a rack.
-                    .addKillStep("kill-joining", () -> cluster.killNodes(2, 8))
+                    .addKillStep("kill-joining", () -> killDuringMove(cluster, 2, 8))
                     .addStep("grow", () -> {
                         cluster.getLocal().start();
                         assertSettled(cluster, observer, 12);
@@ -43,7 +43,7 @@ class RingChangeTest {
                                     .assertSuccess();
                         }
                     })
-                    .addKillStep("kill-receiver", () -> cluster.killNodes(3))
+                    .addKillStep("kill-receiver", () -> killDuringMove(cluster, 3))
                     .addStep("shrink", () -> {
                         cluster.startNodes(3);
                         IntStream.of(ADDED_NODES).forEach(cluster::waitForExit);
@@ -51,6 +51,12 @@ class RingChangeTest {
                     })
                     .runAndAssert();
         }
+    }
+
+    /** A small move may end before the kill, so the report says whether it did. */
+    private static void killDuringMove(TestCluster cluster, int... numbers) throws InterruptedException {
+        cluster.killNodes(numbers);
+        System.out.println(cluster.getStatus().movingRangeCount() + " ranges still move after the kill");
     }
 
     private static boolean hasRanges(ClusterStatus status, TestCluster cluster, int number) {
