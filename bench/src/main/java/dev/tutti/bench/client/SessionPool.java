@@ -188,7 +188,7 @@ public final class SessionPool implements AutoCloseable {
         Path trustedCertificates = settings.trustedCertificates();
         if (trustedCertificates != null) {
             builder = builder.withSslEngineFactory(
-                    new ProgrammaticSslEngineFactory(createSslContext(trustedCertificates), null, true));
+                    new ProgrammaticSslEngineFactory(createSslContext(trustedCertificates), null, true, false));
         }
         return builder.build();
     }

@@ -96,7 +96,8 @@ public final class DemoCommand extends Subcommand {
         }
         output.println("Stopped the nodes and deleted their data.");
         if (!report.hasPassed()) {
-            throw new CommandException("the demo did not pass");
+            throw new CommandException("the demo did not pass. If requests timed out, the machine may be too busy for "
+                    + Quantities.formatCount(rate) + " operations/s; try a lower --rate");
         }
     }
 }

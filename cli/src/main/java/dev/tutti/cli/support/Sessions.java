@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
+import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.PemFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -23,8 +24,11 @@ public final class Sessions {
         if (contactPoint.isUnresolved()) {
             throw new CommandException("--host=" + contactPoint.getHostString() + " is not a known host");
         }
+        // A certificate always names the IP address, so TLS checks that, and neither the given name nor a reverse
+        // lookup.
         var builder = CqlSession.builder()
-                .addContactPoint(contactPoint)
+                .addContactPoint(
+                        Sockets.createAddress(contactPoint.getAddress().getHostAddress(), contactPoint.getPort()))
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder()
                         .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                         .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
@@ -40,7 +44,7 @@ public final class Sessions {
         Path caFile = login.caFile();
         if (caFile != null) {
             builder.withSslEngineFactory(
-                    new ProgrammaticSslEngineFactory(PemFiles.createClientContext(caFile), null, true));
+                    new ProgrammaticSslEngineFactory(PemFiles.createClientContext(caFile), null, true, false));
         }
         String password = login.password();
         if (password != null) {

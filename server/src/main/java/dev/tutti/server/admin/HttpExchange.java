@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one request of an admin connection. Reading pauses after the headers until they are authorized, and the body of
- * a refused request is discarded, so a stranger cannot make the node hold a large one.
+ * a refused request is discarded, so an unauthenticated client cannot make the node hold a large one.
  */
 final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
     /** A page of a restore is the largest body. */

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -56,8 +57,12 @@ record CertificateAuthority(Identity identity) {
                 PemFiles.parseIdentity(Files.readString(certificateFile) + Files.readString(keyFile)));
     }
 
-    /** Issues a certificate that identifies the IP address as both TLS server and TLS client. */
-    Identity issueCertificate(String address) throws IOException, GeneralSecurityException {
+    /** Issues a certificate that identifies the IP address and hostNames as both TLS server and TLS client. */
+    Identity issueCertificate(String address, List<String> hostNames) throws IOException, GeneralSecurityException {
+        GeneralName[] names = Stream.concat(
+                        Stream.of(new GeneralName(GeneralName.iPAddress, address)),
+                        hostNames.stream().map(name -> new GeneralName(GeneralName.dNSName, name)))
+                .toArray(GeneralName[]::new);
         KeyPair keys = generateKeys();
         X500Principal issuer = identity.chain().getFirst().getSubjectX500Principal();
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
@@ -72,10 +77,7 @@ record CertificateAuthority(Identity identity) {
                         new JcaX509ExtensionUtils()
                                 .createAuthorityKeyIdentifier(
                                         identity.chain().getFirst().getPublicKey()))
-                .addExtension(
-                        Extension.subjectAlternativeName,
-                        false,
-                        new GeneralNames(new GeneralName(GeneralName.iPAddress, address)));
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
         return new Identity(keys.getPrivate(), List.of(sign(builder, identity.key())));
     }
 

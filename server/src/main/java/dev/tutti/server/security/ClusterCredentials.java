@@ -3,7 +3,9 @@ package dev.tutti.server.security;
 import dev.tutti.server.config.NodeOptions;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.security.NodeCredentials.Account;
+import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -12,6 +14,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The directory that {@code tutti init} creates: the cluster's CA and passwords, which stay with the operator, and one
@@ -51,9 +54,10 @@ public record ClusterCredentials(Path directory) {
                         .limit(MAX_SEED_COUNT)
                         .map(address -> '"' + address + '"')
                         .collect(Collectors.joining(", ")));
-        for (String address : addresses) {
+        for (int index = 0; index < hosts.size(); index++) {
+            String address = addresses.get(index);
             NodeCredentials node = getNode(address);
-            PemFiles.Identity identity = authority.issueCertificate(address);
+            PemFiles.Identity identity = authority.issueCertificate(address, findHostNames(hosts.get(index), address));
             writePrivateFile(node.getCaFile(), Files.readString(getCaFile()));
             writePrivateFile(node.getIdentityFile(), identity.formatCertificate() + identity.formatKey());
             for (Account account : Account.values()) {
@@ -70,6 +74,14 @@ public record ClusterCredentials(Path directory) {
                     """.formatted(address, seeds));
         }
         return addresses.stream().map(this::getNode).toList();
+    }
+
+    /** The Java driver checks a certificate against the name that a reverse lookup gives, if there is one. */
+    private static List<String> findHostNames(String host, String address) {
+        return Stream.of(host, InetAddress.ofLiteral(address).getCanonicalHostName())
+                .filter(name -> !NetUtil.isValidIpV4Address(name) && !NetUtil.isValidIpV6Address(name))
+                .distinct()
+                .toList();
     }
 
     private CertificateAuthority loadOrGenerateAuthority() throws IOException, GeneralSecurityException {

@@ -60,6 +60,15 @@ class CredentialsTest {
     }
 
     @Test
+    void namesTheHostAndItsAddressInTheCertificate() throws IOException, GeneralSecurityException {
+        Path file = cluster.generate(List.of("localhost")).getFirst().getIdentityFile();
+
+        assertThat(PemFiles.parseCertificates(Files.readString(file)).getFirst().getSubjectAlternativeNames())
+                .<Object>map(List::getLast)
+                .contains("localhost", "127.0.0.1");
+    }
+
+    @Test
     void checksPasswordsOfRolesAndOfTheAdministrator() {
         var authenticator = new PasswordAuthenticator(node.directory());
         String hash = authenticator.hashPassword("secret").join();
