@@ -19,8 +19,14 @@ public final class OutageCommand extends FaultCommand {
             description = "Each write goes to a new row instead of following the workload's skew.")
     boolean distinct;
 
+    @Option(names = "--batched", description = "Like --distinct, but ten rows per request.")
+    boolean batched;
+
     @Override
     Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+        if (batched) {
+            return new CatchUpScenario(liveLoad, new Backlog.Batched(writeCount), recovery);
+        }
         return new CatchUpScenario(
                 liveLoad, distinct ? new Backlog.Distinct(writeCount, 1) : new Backlog.Skewed(writeCount), recovery);
     }

@@ -55,6 +55,16 @@ public sealed interface Backlog {
         }
     }
 
+    /** {@code rowCount} new rows, written a partition per request, which takes a fraction of the time. */
+    record Batched(long rowCount) implements Backlog {
+        @Override
+        public Steps createSteps(BenchRun run, Dataset dataset) {
+            DistinctRows rows = dataset.createRows(
+                    run, Table.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, Dataset.SMALL_PARTITION_ROWS);
+            return new Steps(() -> {}, () -> rows.insertPartitions(DefaultConsistencyLevel.QUORUM), rows::readBack);
+        }
+    }
+
     /** Deletes of nine rows in ten, after which the nodes stay down for one and a half grace periods. */
     record Deletes(long deleteCount, Duration gracePeriod) implements Backlog {
         @Override

@@ -1,5 +1,6 @@
 package dev.tutti.bench.scenario;
 
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.workload.Table;
 
 /** Runs {@code scenario} on top of {@code rowCount} old rows that no request touches, to show what their size costs. */
@@ -10,7 +11,7 @@ public record BaseRowsScenario(long rowCount, Scenario scenario) implements Scen
     public void execute(BenchRun run, Dataset dataset) throws InterruptedException {
         if (rowCount > 0) {
             var rows = dataset.createRows(run, Table.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, ROWS_PER_PARTITION);
-            run.runStep("base_rows", rows::insertPartitions);
+            run.runStep("base_rows", () -> rows.insertPartitions(DefaultConsistencyLevel.ALL));
         }
         scenario.execute(run, dataset);
     }

@@ -62,13 +62,12 @@ public final class DistinctRows {
         writeRows(isSelected, false, consistency);
     }
 
-    /** Inserts all rows at ALL, one request per partition. */
-    public void insertPartitions() {
+    /** Inserts all rows, one request per partition. */
+    public void insertPartitions(ConsistencyLevel consistency) {
         BulkExecutor.executeAll(Math.ceilDiv(rowCount, rowsPerPartition), CONCURRENCY / 8, partition -> {
             int endRow = (int) Math.min(rowsPerPartition, rowCount - partition * rowsPerPartition);
             long version = Versions.roundUp(Versions.readClockMicros(), false);
-            return chooseStore(partition)
-                    .write(getPartition(partition), 0, endRow, version, DefaultConsistencyLevel.ALL);
+            return chooseStore(partition).write(getPartition(partition), 0, endRow, version, consistency);
         });
     }
 
