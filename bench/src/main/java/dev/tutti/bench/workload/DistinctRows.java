@@ -64,7 +64,7 @@ public final class DistinctRows {
 
     /** Inserts all rows, one request per partition. */
     public void insertPartitions(ConsistencyLevel consistency) {
-        BulkExecutor.executeAll(Math.ceilDiv(rowCount, rowsPerPartition), CONCURRENCY / 8, partition -> {
+        BulkExecutor.executeAll(Math.ceilDiv(rowCount, rowsPerPartition), CONCURRENCY / 2, partition -> {
             int endRow = (int) Math.min(rowsPerPartition, rowCount - partition * rowsPerPartition);
             long version = Versions.roundUp(Versions.readClockMicros(), false);
             return chooseStore(partition).write(getPartition(partition), 0, endRow, version, consistency);

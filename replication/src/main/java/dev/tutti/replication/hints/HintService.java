@@ -35,7 +35,7 @@ public final class HintService {
 
     private static final RpcMethod<HintBatch, HintReceipt> DELIVER =
             new RpcMethod<>("hints.deliver", HintBatch.class, HintReceipt.class);
-    private static final int MAX_BATCH_BYTES = 32 << 10;
+    private static final int MAX_BATCH_BYTES = 16 << 10;
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 

@@ -23,12 +23,8 @@ public final class PacedScheduler implements BackgroundScheduler {
     /** One slice can use the processor while another waits for the disk. */
     private static final int MAX_RUNNING_COUNT = 2;
 
-    private static final long MIN_SLOW_NANOS = TimeUnit.MICROSECONDS.toNanos(3000);
-
-    /** On hardware whose median exceeds the fixed threshold, a request is slow at this multiple of the median. */
-    private static final int SLOW_MEDIAN_MULTIPLE = 3;
-
-    private static final long MEDIAN_STEP_NANOS = 50;
+    /** A period with no more background work than this counts as having none. */
+    private static final long MAX_IDLE_CPU_NANOS = BackgroundController.PERIOD_NANOS / 10;
 
     private final EventLoop loop;
     private final BackgroundController controller;
@@ -38,7 +34,10 @@ public final class PacedScheduler implements BackgroundScheduler {
     private long creditNanos;
     private long creditUpdateNanos;
 
-    private final RunningMedian medianLatency = new RunningMedian(MEDIAN_STEP_NANOS);
+    private final LatencyBaseline baseline = new LatencyBaseline();
+    private long previousPeriodCpuNanos;
+
+    private long periodCpuNanos;
     private long reportNanos;
     private long requestCount;
     private long slowCount;
@@ -52,9 +51,12 @@ public final class PacedScheduler implements BackgroundScheduler {
 
     /** Records the latency of a live request that this shard coordinated or served. */
     public void recordLatency(long nowNanos, long latencyNanos) {
-        medianLatency.add(latencyNanos);
+        if (controller.getShare() <= BackgroundController.MIN_SHARE
+                || Math.max(previousPeriodCpuNanos, periodCpuNanos) <= MAX_IDLE_CPU_NANOS) {
+            baseline.addSample(latencyNanos);
+        }
         requestCount++;
-        if (latencyNanos > Math.max(MIN_SLOW_NANOS, SLOW_MEDIAN_MULTIPLE * medianLatency.getNanos())) {
+        if (baseline.isSlow(latencyNanos)) {
             slowCount++;
         }
         reportIfDue(nowNanos);
@@ -63,6 +65,8 @@ public final class PacedScheduler implements BackgroundScheduler {
     private void reportIfDue(long nowNanos) {
         if (nowNanos - reportNanos >= BackgroundController.PERIOD_NANOS) {
             controller.report(nowNanos, requestCount, slowCount);
+            previousPeriodCpuNanos = periodCpuNanos;
+            periodCpuNanos = 0;
             reportNanos = nowNanos;
             requestCount = 0;
             slowCount = 0;
@@ -143,6 +147,7 @@ public final class PacedScheduler implements BackgroundScheduler {
             runningCount++;
             var _ = starter.apply(this::callAndMeasure).whenComplete((value, failure) -> {
                 runningCount--;
+                periodCpuNanos += cpuNanos;
                 accrueCredit();
                 waitingSlices.charge(kind, Math.min(cpuNanos, MAX_DEBT_NANOS));
                 creditNanos = Math.max(-MAX_DEBT_NANOS, creditNanos - cpuNanos);

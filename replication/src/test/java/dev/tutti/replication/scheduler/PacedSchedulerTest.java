@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
@@ -39,17 +40,27 @@ class PacedSchedulerTest {
     }
 
     @Test
-    void usesMinimumShareWhileLiveRequestsAreSlow() {
-        startSlowRequests();
+    void staysNearMinimumShareIfMoreSlowsRequests() {
+        startSlowRequests(() -> controller.getShare() > BackgroundController.MIN_SHARE);
         startEndlessJob(JobKind.REPAIR);
         startEndlessJob(JobKind.COMPACTION);
 
-        assertThat(measureShare()).isCloseTo(BackgroundController.MIN_SHARE, withinPercentage(5));
+        assertThat(measureShare())
+                .isBetween(0.95 * BackgroundController.MIN_SHARE, 1.5 * BackgroundController.MIN_SHARE);
+    }
+
+    @Test
+    void usesMaximumShareIfRequestsAreAsSlowWithoutBackgroundWork() {
+        startSlowRequests(() -> true);
+        simulation.runFor(WINDOW);
+        startEndlessJob(JobKind.REPAIR);
+
+        assertThat(measureShare()).isCloseTo(BackgroundController.MAX_SHARE, withinPercentage(5));
     }
 
     @Test
     void doesNotPaceFlushes() {
-        startSlowRequests();
+        startSlowRequests(() -> controller.getShare() > BackgroundController.MIN_SHARE);
         startEndlessJob(JobKind.FLUSH);
 
         assertThat(measureShare()).isGreaterThan(BackgroundController.MAX_SHARE);
@@ -76,11 +87,13 @@ class PacedSchedulerTest {
                         .thenApply(_ -> true)));
     }
 
-    /** One request in five is slow, so the median stays low. */
-    private void startSlowRequests() {
+    /** One request in five is slow while isSlow holds. */
+    private void startSlowRequests(BooleanSupplier isSlow) {
         loop.scheduleRepeatedly(MILLISECOND_NANOS, () -> {
             for (int index = 0; index < 5; index++) {
-                scheduler.recordLatency(loop.getClock().getMonotonicNanos(), index == 0 ? 100 * MILLISECOND_NANOS : 0);
+                scheduler.recordLatency(
+                        loop.getClock().getMonotonicNanos(),
+                        index == 0 && isSlow.getAsBoolean() ? 100 * MILLISECOND_NANOS : 0);
             }
         });
     }

@@ -1,23 +1,23 @@
-package dev.tutti.replication.scheduler;
+package dev.tutti.replication.request;
 
 /** Follows the median of a stream of durations, by a small step toward each sample. Not thread-safe. */
-public final class RunningMedian {
+final class RunningMedian {
     /** The step grows with the estimate, which can thus double within a thousand samples. */
     private static final int STEP_DIVISOR = 1024;
 
     private final long minStepNanos;
     private long estimateNanos;
 
-    public RunningMedian(long minStepNanos) {
+    RunningMedian(long minStepNanos) {
         this.minStepNanos = minStepNanos;
     }
 
-    public void add(long sampleNanos) {
+    void add(long sampleNanos) {
         long stepNanos = Math.max(minStepNanos, estimateNanos / STEP_DIVISOR);
         estimateNanos += sampleNanos > estimateNanos ? stepNanos : -stepNanos;
     }
 
-    public long getNanos() {
+    long getNanos() {
         return estimateNanos;
     }
 }

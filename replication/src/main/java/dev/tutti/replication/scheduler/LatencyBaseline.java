@@ -1,0 +1,35 @@
+package dev.tutti.replication.scheduler;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Follows the p99 that live requests have without background work, and derives from it which requests are slow. A fixed
+ * threshold would hold background work at its floor whenever something else is the cause
+ * (journal/background-scheduler.md). Not thread-safe.
+ */
+final class LatencyBaseline {
+    private static final double QUANTILE = 0.99;
+    /** The estimate doubles within 350 samples above it, and halves within 35,000 below it. */
+    private static final double RELATIVE_STEP = 0.002;
+
+    private static final long MIN_P99_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+    /** Background work may always raise the p99 by this factor. */
+    private static final double ALLOWED_FACTOR = 1.2;
+    /** It may also add this much, up to {@link #MAX_RAISED_NANOS}. */
+    private static final long ALLOWED_INCREASE_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
+
+    private static final long MAX_RAISED_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    private double p99Nanos = MAX_RAISED_NANOS;
+
+    /** Adds a request that ran while background work was at or below its floor. */
+    void addSample(long latencyNanos) {
+        double direction = latencyNanos > p99Nanos ? QUANTILE : QUANTILE - 1;
+        p99Nanos = Math.max(MIN_P99_NANOS, p99Nanos * (1 + RELATIVE_STEP * direction));
+    }
+
+    boolean isSlow(long latencyNanos) {
+        return latencyNanos > p99Nanos * ALLOWED_FACTOR
+                && latencyNanos > Math.min(p99Nanos + ALLOWED_INCREASE_NANOS, MAX_RAISED_NANOS);
+    }
+}
