@@ -12,13 +12,13 @@ final class LatencyBaseline {
     /** The estimate doubles within 350 samples above it, and halves within 35,000 below it. */
     private static final double RELATIVE_STEP = 0.002;
 
-    private static final long MIN_P99_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
+    private static final double MIN_P99_NANOS = (double) TimeUnit.MICROSECONDS.toNanos(100);
     /** Background work may always raise the p99 by this factor. */
     private static final double ALLOWED_FACTOR = 1.2;
     /** It may also add this much, up to {@link #MAX_RAISED_NANOS}. */
     private static final long ALLOWED_INCREASE_NANOS = TimeUnit.MICROSECONDS.toNanos(750);
 
-    private static final long MAX_RAISED_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+    private static final double MAX_RAISED_NANOS = (double) TimeUnit.MILLISECONDS.toNanos(3);
 
     private double p99Nanos = MAX_RAISED_NANOS;
 

@@ -12,6 +12,7 @@ import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
@@ -38,8 +39,11 @@ public final class CompactionPlanner {
     /** Any garbage counts as this share, so that all of it goes in the end. */
     private static final double MIN_GARBAGE_SHARE = 0.002;
 
-    /** Transfers wait at this many files, well before live writes are refused. */
-    private static final int MAX_FILE_COUNT_FOR_INGEST = 32;
+    /** Transfers wait at this many files, before live writes are slowed down. */
+    private static final int MAX_FILE_COUNT_FOR_INGEST = 44;
+
+    /** {@link DisjointFiles} stay out of the size tiers, and are merged in one step at this count. */
+    private static final int MAX_DISJOINT_FILE_COUNT = 24;
 
     private static final int GARBAGE_CHECK_PERIOD_TICKS = 4;
     private static final int FAILURE_BACKOFF_TICKS = 8;
@@ -138,7 +142,21 @@ public final class CompactionPlanner {
         List<SortedFile> idleFiles = listFiles().stream()
                 .filter(file -> !busyFileIds.contains(file.getId()))
                 .toList();
-        return SizeTiers.selectInputs(idleFiles, SortedFile::getSizeBytes, minFileBytes);
+        List<SortedFile> disjointFiles = DisjointFiles.selectFiles(
+                idleFiles.stream()
+                        .filter(file -> file.getSizeBytes() >= minFileBytes)
+                        .toList(),
+                SortedFile::getRanges);
+        if (disjointFiles.size() >= MAX_DISJOINT_FILE_COUNT) {
+            return disjointFiles.stream()
+                    .sorted(Comparator.comparingLong(SortedFile::getSizeBytes))
+                    .limit(MAX_DISJOINT_FILE_COUNT)
+                    .toList();
+        }
+        return SizeTiers.selectInputs(
+                idleFiles.stream().filter(file -> !disjointFiles.contains(file)).toList(),
+                SortedFile::getSizeBytes,
+                minFileBytes);
     }
 
     private void startFullCompaction() {
