@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * bounds the work of one read. Reusable; not thread-safe.
  */
 public final class ReadResultBuilder {
-    /** A read stops after examining this many regular rows, live or not. */
-    public static final int MAX_EXAMINED_ROW_COUNT = 4096;
+    /** A read stops after omitting this many regular rows, which costs no memory and about 50 ns each. */
+    public static final int MAX_OMITTED_ROW_COUNT = 1 << 17;
+
+    /** A read stops after this many regular rows that it returns, live or not. */
+    public static final int MAX_RETURNED_ROW_COUNT = 4096;
 
     /** A read stops after its regular rows reach this size. */
     public static final int MAX_RESULT_BYTES = 256 << 10;
@@ -32,7 +35,8 @@ public final class ReadResultBuilder {
     private ReadCommand command = new ReadCommand(PartitionKey.of(0, Bytes.EMPTY), List.of(), false, 0, 0);
     private long deletionTimestamp;
     private int headerLength;
-    private int examinedRowCount;
+    private int returnedRowCount;
+    private int omittedRowCount;
     private int liveRowCount;
     private byte @Nullable [] boundary;
 
@@ -43,7 +47,8 @@ public final class ReadResultBuilder {
         tombstones.clear();
         reversedRowOffsets.clear();
         headerLength = 0;
-        examinedRowCount = 0;
+        returnedRowCount = 0;
+        omittedRowCount = 0;
         liveRowCount = 0;
         boundary = null;
     }
@@ -63,17 +68,23 @@ public final class ReadResultBuilder {
      */
     public boolean addRegularRow(RowCursor row) {
         if (liveRowCount >= command.liveRowLimit()
-                || examinedRowCount >= MAX_EXAMINED_ROW_COUNT
+                || returnedRowCount >= MAX_RETURNED_ROW_COUNT
+                || omittedRowCount >= MAX_OMITTED_ROW_COUNT
                 || output.length() - headerLength >= MAX_RESULT_BYTES) {
             boundary = command.isReversed() ? RowKeys.computeSuccessor(row.copyKey()) : row.copyKey();
             return false;
         }
-        examinedRowCount++;
-        if (command.isReversed()) {
-            reversedRowOffsets.addInt(output.length());
-        }
+        int rowOffset = output.length();
         if (appendVisibleAtoms(row)) {
             liveRowCount++;
+        }
+        if (output.length() == rowOffset) {
+            omittedRowCount++;
+            return true;
+        }
+        returnedRowCount++;
+        if (command.isReversed()) {
+            reversedRowOffsets.addInt(rowOffset);
         }
         return true;
     }

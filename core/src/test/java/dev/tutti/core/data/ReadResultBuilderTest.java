@@ -4,6 +4,7 @@ import static dev.tutti.core.data.TestAtom.createCell;
 import static dev.tutti.core.data.TestAtom.createRowKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -78,6 +79,24 @@ class ReadResultBuilderTest {
                 .filter(cell -> deletions.stream().noneMatch(deletion -> deletion.shadows(cell)))
                 .toList();
         assertThat(actual).isEqualTo(isReversed ? expected.reversed() : expected);
+    }
+
+    @Example
+    void skipsMoreRepairedTombstonesThanItWouldReturn() {
+        int deletedCount = 2 * ReadResultBuilder.MAX_RETURNED_ROW_COUNT;
+        var writer = new RowListWriter();
+        for (int row = 0; row < deletedCount; row++) {
+            writer.beginRow(
+                    RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()));
+            writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, 1);
+            writer.endRow();
+        }
+        byte[] partition = writer.output().toByteArray();
+        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 10, 100);
+
+        assertThat(builder.build(command, partition).boundary()).isNotNull();
+        assertThat(builder.build(command.withVisibility(List.of(), 0), partition))
+                .isEqualTo(ReadResult.EMPTY);
     }
 
     @Example

@@ -1,6 +1,5 @@
 package dev.tutti.replication.request;
 
-
 /**
  * Decides when a slow read is also sent to a further replica. Hedges are paid for by completed reads, so they cannot
  * feed an overload. Confined to the shard's event loop.
