@@ -17,7 +17,6 @@ import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.HeapTuner;
-import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
@@ -44,7 +43,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
-    private static final Duration HEAP_TUNING_INTERVAL = Duration.ofSeconds(2);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
     /** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
@@ -110,9 +108,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private void launch() throws IOException {
         Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
-        NodeThreads.createThreadFactory("tutti-heap-tuner-", true)
-                .newThread(this::tuneHeapUntilStopped)
-                .start();
         try {
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
@@ -204,13 +199,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         return stack.getTls().getCertificateExpiry();
     }
 
-    private void tuneHeapUntilStopped() {
-        var tuner = new HeapTuner(configuration.node().shards());
-        do {
-            tuner.tuneHeap();
-        } while (stopSignal.sleep(HEAP_TUNING_INTERVAL));
-    }
-
     private Member requireMember() {
         Member current = member;
         if (current == null) {
@@ -241,6 +229,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         var cluster = services.dataNode().getCluster();
         var monitor = new NodeMonitor(stack.getControlLoop(), services.dataNode(), services.requestMonitor(), this);
         monitor.start();
+        var heapTuner = new HeapTuner(configuration.node().shards());
+        heapTuner.tuneHeap();
         member = new Member(services, monitor);
         var _ = cluster.getTermination().whenComplete((_, failure) -> {
             if (failure == null) {
@@ -262,6 +252,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         ThreadPriorities.demoteJvmWorkers();
         openClientPort(services);
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
+            heapTuner.tuneHeap();
             stack.getTls().reloadCertificates();
             stack.getAuthenticator().reloadAccounts();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());

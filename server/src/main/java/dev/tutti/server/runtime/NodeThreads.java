@@ -58,7 +58,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /** Returns a factory of daemon threads. A low-priority thread yields the CPU to the event loops. */
-    public static ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
+    private static ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return task -> factory.newThread(() -> {
             ThreadPriorities.setCurrentThreadPriority(isLowPriority);
