@@ -25,12 +25,17 @@ final class Linux {
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int RWF_NOWAIT = 8;
 
-    /** A {@code struct iovec}, followed by the buffer that it points to. */
-    private static final int IOVEC_BYTES = 64;
+    /** The number of cachestat, which is the same on all architectures. */
+    private static final long SYS_CACHESTAT = 451;
+
+    // Each thread's native memory: a struct iovec, a struct cachestat_range, a struct cachestat, and the buffer.
+    private static final int CACHESTAT_RANGE = 16;
+    private static final int CACHESTAT_RESULT = 32;
+    private static final int BUFFER = 128;
 
     private static final ThreadLocal<MemorySegment> READ_VECTOR = ThreadLocal.withInitial(() -> {
-        MemorySegment vector = Arena.ofAuto().allocate(IOVEC_BYTES + MAX_CACHED_READ_BYTES, IOVEC_BYTES);
-        vector.set(JAVA_LONG, 0, vector.address() + IOVEC_BYTES);
+        MemorySegment vector = Arena.ofAuto().allocate(BUFFER + MAX_CACHED_READ_BYTES, BUFFER);
+        vector.set(JAVA_LONG, 0, vector.address() + BUFFER);
         return vector;
     });
 
@@ -41,6 +46,22 @@ final class Linux {
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle PREADV2 =
                 link("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
+
+        static final MethodHandle CACHESTAT = Linker.nativeLinker()
+                .downcallHandle(
+                        Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
+                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                        Linker.Option.firstVariadicArg(1));
+
+        static final int PAGE_BYTES = getPageBytes();
+
+        private static int getPageBytes() {
+            try {
+                return (int) link("getpagesize", JAVA_INT).invokeExact();
+            } catch (Throwable e) {
+                throw new IllegalStateException("cannot call getpagesize", e);
+            }
+        }
 
         private static MethodHandle link(String name, MemoryLayout result, MemoryLayout... arguments) {
             Linker linker = Linker.nativeLinker();
@@ -77,13 +98,33 @@ final class Linux {
         MemorySegment vector = READ_VECTOR.get();
         vector.set(JAVA_LONG, Long.BYTES, length);
         try {
-            if ((long) Functions.PREADV2.invokeExact(descriptor, vector.address(), 1, position, RWF_NOWAIT) != length) {
+            if (isKnownUncached(descriptor, position, length, vector)
+                    || (long) Functions.PREADV2.invokeExact(descriptor, vector.address(), 1, position, RWF_NOWAIT)
+                            != length) {
                 return false;
             }
         } catch (Throwable e) {
-            throw new IllegalStateException("cannot call preadv2", e);
+            throw new IllegalStateException("cannot call cachestat or preadv2", e);
         }
-        MemorySegment.copy(vector, JAVA_BYTE, IOVEC_BYTES, target, offset, length);
+        MemorySegment.copy(vector, JAVA_BYTE, BUFFER, target, offset, length);
         return true;
+    }
+
+    /**
+     * A read with RWF_NOWAIT does not wait for missing pages, but may submit their I/O, which blocks while the device's
+     * queue is full. Returns false before Linux 6.5, which lacks cachestat.
+     */
+    private static boolean isKnownUncached(int descriptor, long position, int length, MemorySegment memory)
+            throws Throwable {
+        memory.set(JAVA_LONG, CACHESTAT_RANGE, position);
+        memory.set(JAVA_LONG, CACHESTAT_RANGE + Long.BYTES, length);
+        long status = (long) Functions.CACHESTAT.invokeExact(
+                SYS_CACHESTAT,
+                (long) descriptor,
+                memory.address() + CACHESTAT_RANGE,
+                memory.address() + CACHESTAT_RESULT,
+                0L);
+        long pageCount = (position + length - 1) / Functions.PAGE_BYTES - position / Functions.PAGE_BYTES + 1;
+        return status == 0 && memory.get(JAVA_LONG, CACHESTAT_RESULT) < pageCount;
     }
 }
