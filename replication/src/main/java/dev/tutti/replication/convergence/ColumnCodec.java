@@ -18,21 +18,41 @@ final class ColumnCodec {
 
     /** Visits each row once, since rows are scattered over the heap. rowWriter stores a row's values by column. */
     static <T> byte[] encode(List<T> rows, int columnCount, BiConsumer<T, long[]> rowWriter) {
-        var encoders = new ColumnEncoder[columnCount];
-        Arrays.setAll(encoders, _ -> new ColumnEncoder());
-        var values = new long[columnCount];
-        for (T row : rows) {
+        var encoder = new Encoder<>(columnCount, rowWriter);
+        rows.forEach(encoder::addRow);
+        return encoder.finish();
+    }
+
+    /** Does the work of {@link #encode} one row at a time. Not thread-safe. */
+    static final class Encoder<T> {
+        private final BiConsumer<T, long[]> rowWriter;
+        private final ColumnEncoder[] columns;
+        private final long[] values;
+        private int rowCount;
+
+        Encoder(int columnCount, BiConsumer<T, long[]> rowWriter) {
+            this.rowWriter = rowWriter;
+            columns = new ColumnEncoder[columnCount];
+            Arrays.setAll(columns, _ -> new ColumnEncoder());
+            values = new long[columnCount];
+        }
+
+        void addRow(T row) {
             rowWriter.accept(row, values);
-            for (int column = 0; column < columnCount; column++) {
-                encoders[column].add(values[column]);
+            for (int column = 0; column < columns.length; column++) {
+                columns[column].add(values[column]);
             }
+            rowCount++;
         }
-        var output = new ByteWriter().writeVarInt(rows.size());
-        for (ColumnEncoder encoder : encoders) {
-            encoder.endRun();
-            output.writeBytes(encoder.runs.toByteArray());
+
+        byte[] finish() {
+            var output = new ByteWriter().writeVarInt(rowCount);
+            for (ColumnEncoder column : columns) {
+                column.endRun();
+                output.writeBytes(column.runs.toByteArray());
+            }
+            return output.toByteArray();
         }
-        return output.toByteArray();
     }
 
     /**

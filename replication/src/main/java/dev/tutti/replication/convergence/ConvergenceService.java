@@ -250,7 +250,10 @@ public final class ConvergenceService implements Convergence {
 
     private CompletableFuture<Void> sealAndPersist() {
         rounds.updateSealClock();
-        return CompletableFuture.allOf(sealer.advance(), store.save(table));
+        return CompletableFuture.allOf(
+                sealer.advance(),
+                store.saveInSlices(
+                        table, context.loop(), context.settings().transfer().maxRangeCount(), () -> isStopped));
     }
 
     private void finishTick() {

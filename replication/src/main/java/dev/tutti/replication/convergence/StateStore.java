@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.RangeReplica.Phase;
 import dev.tutti.replication.convergence.RangeReplica.Step;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,8 @@ final class StateStore {
     private final StorageEngine storage;
     /** The last value put per key, which may not be durable yet. */
     private final Map<String, byte[]> lastValues;
+
+    private long saveCount;
 
     StateStore(StorageEngine storage) {
         this.storage = storage;
@@ -125,6 +130,32 @@ final class StateStore {
      * and the future completes.
      */
     CompletableFuture<Void> save(ReplicaTable table) {
+        var capture = new Capture(table.getReplicas());
+        capture.addReplicas(Integer.MAX_VALUE);
+        return write(table, capture);
+    }
+
+    /**
+     * Like {@link #save}, but reads sliceSize replicas per task. Whatever must be durable at once, such as a rebuild or a change of
+     * replicas, calls {@link #save} in the meantime. The earlier slices are then obsolete, and nothing is written.
+     *
+     * @param isStopped whether storage may no longer be written
+     */
+    CompletableFuture<Void> saveInSlices(ReplicaTable table, EventLoop loop, int sliceSize, BooleanSupplier isStopped) {
+        var capture = new Capture(table.getReplicas());
+        long initialSaveCount = saveCount;
+        return Futures.repeatWhile(
+                        loop,
+                        () -> capture.addReplicas(sliceSize)
+                                ? loop.delay(0).thenApply(_ -> true)
+                                : CompletableFuture.completedFuture(false))
+                .thenCompose(_ -> saveCount == initialSaveCount && !isStopped.getAsBoolean()
+                        ? write(table, capture)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private CompletableFuture<Void> write(ReplicaTable table, Capture capture) {
+        saveCount++;
         var puts = new ArrayList<CompletableFuture<Void>>();
         for (String key : List.copyOf(lastValues.keySet())) {
             if (key.startsWith(KEYSPACE_PREFIX)
@@ -134,24 +165,48 @@ final class StateStore {
             }
         }
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            byte[] replicas = ColumnCodec.encode(keyspace.getReplicas(), COLUMN_COUNT, StateStore::describeReplica);
+            byte[] replicas = capture.getEncoder(keyspace).finish();
             var state = new KeyspaceState(replicas, keyspace.obsoleteRanges.toByteArray());
             puts.add(putIfChanged(KEYSPACE_PREFIX + keyspace.keyspaceId, state));
         }
         puts.add(putIfChanged(WITNESSES_KEY, collectWitnesses(table)));
         puts.add(storage.awaitDurable());
-        Runnable publisher = captureStamps(table.getReplicas());
-        return Futures.collect(puts).thenRun(publisher);
+        return Futures.collect(puts).thenRun(capture::publishStamps);
     }
 
-    private static Runnable captureStamps(List<RangeReplica> replicas) {
-        var completeStamps = new long[replicas.size()];
-        var watermarks = new long[replicas.size()];
-        for (int index = 0; index < replicas.size(); index++) {
-            completeStamps[index] = replicas.get(index).completeStamp;
-            watermarks[index] = replicas.get(index).watermark;
+    /** The state of replicas as it is logged. */
+    private static final class Capture {
+        private final List<RangeReplica> replicas;
+        private final long[] completeStamps;
+        private final long[] watermarks;
+        private final Int2ObjectHashMap<ColumnCodec.Encoder<RangeReplica>> encodersByKeyspaceId =
+                new Int2ObjectHashMap<>();
+        private int addedCount;
+
+        Capture(List<RangeReplica> replicas) {
+            this.replicas = replicas;
+            completeStamps = new long[replicas.size()];
+            watermarks = new long[replicas.size()];
         }
-        return () -> {
+
+        /** Reads up to maxCount more replicas, and returns whether any remain. */
+        boolean addReplicas(int maxCount) {
+            for (int count = 0; count < maxCount && addedCount < replicas.size(); count++, addedCount++) {
+                RangeReplica replica = replicas.get(addedCount);
+                getEncoder(replica.keyspace).addRow(replica);
+                completeStamps[addedCount] = replica.completeStamp;
+                watermarks[addedCount] = replica.watermark;
+            }
+            return addedCount < replicas.size();
+        }
+
+        ColumnCodec.Encoder<RangeReplica> getEncoder(KeyspaceReplicas keyspace) {
+            return encodersByKeyspaceId.computeIfAbsent(
+                    keyspace.keyspaceId,
+                    (int _) -> new ColumnCodec.Encoder<>(COLUMN_COUNT, StateStore::describeReplica));
+        }
+
+        void publishStamps() {
             for (int index = 0; index < replicas.size(); index++) {
                 RangeReplica replica = replicas.get(index);
                 // A rebuild may have reset completeStamp in the meantime.
@@ -159,7 +214,7 @@ final class StateStore {
                         Math.min(Math.max(replica.durableCompleteStamp, completeStamps[index]), replica.completeStamp);
                 replica.raiseDurableWatermark(watermarks[index]);
             }
-        };
+        }
     }
 
     private static Witnesses collectWitnesses(ReplicaTable table) {
