@@ -32,18 +32,27 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `node stopped`, 1 in 10,000 | A seed with stale metadata told a replacement that no member had the address, which is final | The seed has an empty change decided before it refuses |
 | `no progress`, 1 in 20,000 | A decommissioned node restarted after every member that it knew had left too, and ran forever without learning of it | A node that sees no live peer asks its seeds for later epochs |
 | `write partly visible` or `read went backwards`, 1 in 15,000 | A new replica admitted writes before its discard. A timed-out write that only it had superseded one cell of a later, backdated write; the discard removed the first and left the second incomplete | A copy admits no write until its discard is done; the write waits, as reads did |
-| `no progress`, 1 in 50,000 | A decommissioned acceptor stopped as the only node that knew its last epoch, and the other two, restarted, waited for it forever | It stays until a member confirms the epoch, for up to a minute. If it crashes instead, `recover-metadata` is still needed |
-| `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | **Open.** Ignoring the witness of a peer that is itself rolled back would fix it, but must still fence two replicas that are both old |
-| `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | **Open.** Skipping a join that is among the proposer's recent entries did not prevent it. Remembering the disk ids of former members would |
+| `no progress`, 1 in 50,000 | A decommissioned acceptor stopped as the only node that knew its last epoch, and the other two, restarted, waited for it forever | At first it stayed until a member confirmed the epoch, for up to a minute, which a crash defeated. Now it is removed only by an epoch that is decided without it |
+| `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | A shard that finds a rollback starts its history anew, numbered above the lost starts; see below |
+| `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | The seed has the joiner confirm that it still waits, and proposes the join only if no node admitted since then has departed. Skipping joins among the recent entries did not prevent it, and remembering former disks would grow the metadata forever |
+| `no progress`, 1 in 30,000 | A decommission while two of four nodes were down left a single acceptor, to keep a live majority. The loss of its disk then stopped every change | Leaving acceptors stay in office when needed, and two live nodes take a third that is down |
+| Reasoning about a failed seed | Two nodes that had missed their removal saw each other alive, and so never asked their seeds | A node asks whenever it sees no live majority of acceptors |
+| A log of a real shutdown | A tick of anti-entropy ran after storage had closed, and failed the loop | Convergence stops first. The simulator now stops nodes gracefully too |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
 | Sweeps | A read saw an atom that a filling replica discarded before the read repair; the seal clock mishandled an overflow of the monotonic clock | See [anti-entropy](anti-entropy.md) |
 | `bin/simulate scale` | Adding 100 nodes to 1,000 took one epoch per fill report, each a snapshot that every node encodes and syncs. The run was stopped at the 74th epoch, after 17 minutes of CPU | One acceptor collects the reports. Adding 15 nodes to 150 went from 21 epochs to 7, and 100 to 1,000 takes 6 |
 
-Sweeps during development ran about 130,000 seeds on successive builds. Only the last 31,500 ran on the code with all of
-these fixes, and the rarest wrong answer above took about 15,000 seeds to show, so longer sweeps may find more.
-
 The read repair bug refutes a sentence of the design: "the answer is on a majority" is not enough when a replica may
 hold it only by supersession. It kept every cell monotonic, so only the check across a write's cells saw it.
+
+### A witness of a repaired rollback
+
+| Option | Why not |
+|---|---|
+| Ignore the witness of a peer that is itself rolled back | When each disk lacks the other's witness, nothing tells which is the old one |
+| Remember the ids of the lost starts | Peers name only the last one, and an older disk names an earlier one |
+| Compare the time of the witness with that of the rebuild | It would make rollback detection depend on clocks |
+| Number the current start above the lost ones, and forget the history before it | Chosen. A witness older than the history was already taken to be on the disk, so no format changed |
 
 ## Errors of the simulator itself
 
@@ -52,6 +61,7 @@ hold it only by supersession. It kept every cell monotonic, so only the check ac
 | `no progress: a read at ALL fails`, 5 in 100 | The operator had raised the replication factor above the node count, where ALL is rightly refused | Recovery lowers the factor to the node count before its reads |
 | `a wrong clock served a request` | Besides the bug above, the client read the node's clock outside the node's loop, even during a pause | It reads the clock in the task that sends the request, as the CQL layer does |
 | `no progress: nodes are not serving`, 1 in 20,000 | A joiner's only seed was decommissioned before admitting it | The supervisor restarts such a node with current seeds, as an operator must |
+| `no progress: nodes are not serving`, 1 in 30,000 | A decommissioned node had been kept from all later epochs until every node that it knew, and every seed, had left too. It stayed a joiner's only live seed | The supervisor restarts it with current seeds as well. Reaching it would need a durable list of former members |
 | Five ring scenarios, once joiners were admitted without ranges | They took a serving joiner for one whose ranges were moving | They wait for the move to begin |
 | The scenario of CASSANDRA-2434, once one acceptor collected fill reports | It stopped that acceptor when only it knew of the cutover, and allowed reads from just two nodes, which is no joint quorum | It waits until those two nodes know of the cutover |
 
@@ -67,5 +77,18 @@ and later writes to busy keys cover what went wrong. These additions followed:
 | Loss and delay of one kind of traffic; scans of the replicas against their watermarks during the faults; more keys and fewer reads in some runs | Removing the seal went from uncaught in 200 seeds to 132, and removing the wait after a restart to 5. The next sweep found the read repair bug |
 | Withholding metadata from one live node during a ring change | Removing epoch fencing went from uncaught in 300 seeds to 163 |
 | Restoring a disk copied during the faults after the purge; one run in ten up to 40 s long | Removing rollback fencing, or the discard before a rebuild, went from uncaught in 300 seeds to 26 |
+
+Six removals still passed 1,500 seeds after that. Each needed a coincidence or a setting that the generator all but excluded:
+
+| Removal | Why it passed | Addition |
+|---|---|---|
+| Checksum of log frames; damage taken for a torn tail | Flips mostly hit padding, a log is read only at a start, and a log of 512 KiB forced a flush before the watermark passed a write | Up to 32 flips in the log's non-zero bytes, then a kill; logs of 4 MiB. Flips and a kill alone caught only the first |
+| Atomic import of a partition | Few partitions spanned a page, and only a read at ONE in the right moment saw half of one | Pages of one row; every stored copy is judged as a read |
+| Pinned purging during a transfer | A page timed out after 0.5 s, and no tombstone is purged in under 3 s | Timeouts of 10 s, with an audit whose pages are delayed by 5 to 10 s while the node compacts. A delay that ended like other faults, mostly within a second, caught nothing |
+| Durable seal | DURABLE_WHY | DURABLE_ADD |
+| Fill of the replicas that stay | The edit left one of them filling, which is enough unless five copies become three | The edit removes every such fill; writes and rounds are withheld from a replica before a ring change |
+
+A client's read tries one quorum and repairs it. The inspection of storage now merges every minimal quorum of every
+partition and gives each result to the same checker.
 
 [Testing](../docs/testing.md) has the current figures.

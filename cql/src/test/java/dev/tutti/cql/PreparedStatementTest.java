@@ -41,6 +41,7 @@ class PreparedStatementTest {
                 .isEmpty();
     }
 
+    /** ScyllaDB 20860. */
     @Test
     void neverMisreadsAfterAnotherClientHasPreparedAgain() {
         TestClient otherClient = node.connect();
