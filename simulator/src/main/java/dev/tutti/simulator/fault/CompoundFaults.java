@@ -57,10 +57,10 @@ final class CompoundFaults {
         }
     }
 
-    /** A replica seals writes that it has admitted and that are not durable yet. */
-    void sealDuringSlowWrites() {
+    /** The node seals writes that it has admitted and that are not durable yet. */
+    void sealDuringSlowWrites(SimulatedNode node) {
         network.delayWritesToSeal();
-        faults.slowManyDisks();
+        faults.delaySeal(node);
     }
 
     private void moveRanges() {

@@ -50,6 +50,7 @@ public final class FaultSchedule {
         enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
         var selective = new SelectiveNetworkFaults(cluster, timer);
         enableSome(selective::dropTraffic, selective::dropTraffic, selective::delayTraffic, selective::delayTraffic);
+        enableSome(selective::reorderWritesDuringReads);
         enableSome(faults::killNode, faults::stopNodeGracefully, faults::cutNodePower, faults::cutPowerDuringDiskTask);
         enableSome(faults::cutRackPower, faults::cutAllPower);
         enableSome(faults::slowDisk, faults::fillDisk, faults::failSync, faults::skewClock);
@@ -66,7 +67,7 @@ public final class FaultSchedule {
                 atServingNode(compound::moveRangesPastStaleNode),
                 atServingNode(compound::moveRangesPastLaggingReplica),
                 atServingNode(compound::purgeDuringTransfer),
-                compound::sealDuringSlowWrites);
+                atServingNode(compound::sealDuringSlowWrites));
         if (random.nextInt(3) == 0) {
             enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
         }

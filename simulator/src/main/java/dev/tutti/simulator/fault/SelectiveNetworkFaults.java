@@ -106,24 +106,39 @@ final class SelectiveNetworkFaults {
                 Rule.drop(Traffic.WRITES, allAddresses, addresses), Rule.drop(Traffic.ROUNDS, addresses, allAddresses));
     }
 
-    /** Makes writes arrive around the seal of their stamp, so that some replicas admit them and others refuse them. */
+    /**
+     * Makes writes arrive around the seal of their stamp until the run heals, so that some replicas admit them and
+     * others refuse them.
+     */
     void delayWritesToSeal() {
         ConvergenceSettings settings = cluster.getLayout().settings().convergence();
         List<String> allAddresses = cluster.drawAddresses(1);
-        applyRules(new Rule(
-                Traffic.WRITES,
-                allAddresses,
-                allAddresses,
-                settings.sealMargin(),
-                settings.sealMargin().plus(settings.tickInterval().multipliedBy(2))));
+        Duration maxDelay = settings.sealMargin().plus(settings.tickInterval().multipliedBy(2));
+        applyUntilHealed(
+                new Rule(Traffic.WRITES, allAddresses, cluster.drawAddresses(0.8), settings.sealMargin(), maxDelay));
+    }
+
+    /** Makes writes reach replicas in different orders, and overwrite rows while a read repairs them. */
+    void reorderWritesDuringReads() {
+        List<String> allAddresses = cluster.drawAddresses(1);
+        Duration timeout = cluster.getLayout().settings().request().timeout();
+        applyUntilHealed(new Rule(Traffic.WRITES, allAddresses, allAddresses, Duration.ZERO, timeout));
+        applyUntilHealed(new Rule(Traffic.READS, allAddresses, allAddresses, Duration.ZERO, timeout.dividedBy(8)));
     }
 
     /** Delays the pages of transfers into node by most of their timeout, until the run heals. */
     void delayTransfers(SimulatedNode node) {
         Duration timeout =
                 cluster.getLayout().settings().convergence().transfer().timeout();
-        var rule = new Rule(
-                Traffic.TRANSFERS, cluster.drawAddresses(1), List.of(node.getAddress()), timeout.dividedBy(2), timeout);
+        applyUntilHealed(new Rule(
+                Traffic.TRANSFERS,
+                cluster.drawAddresses(1),
+                List.of(node.getAddress()),
+                timeout.dividedBy(2),
+                timeout));
+    }
+
+    private void applyUntilHealed(Rule rule) {
         LOGGER.info("applying {}", rule);
         rules.add(rule);
         timer.runAtHeal(() -> rules.remove(rule));

@@ -132,23 +132,26 @@ final class TransientFaults {
 
     void slowDisk() {
         injectAtRunningNode(
-                "slowing the disk of", node -> slowDisk(node, Duration.ofMillis(random.nextInt(20, 1_000))));
+                "slowing the disk of",
+                node -> timer.runLater(slowDisk(node, Duration.ofMillis(random.nextInt(20, 1_000)))));
     }
 
-    /** Makes the disks of about half of the nodes take about as long as a tick of anti-entropy. */
-    void slowManyDisks() {
-        Duration tickInterval = cluster.getLayout().settings().convergence().tickInterval();
-        for (SimulatedNode node : cluster.listNodes(node -> node.isRunning() && random.nextBoolean())) {
-            LOGGER.info("slowing the disk of {}", node);
-            slowDisk(node, tickInterval.multipliedBy(2));
+    /** Makes a sync at node take about a tick of anti-entropy until the run heals, and sets its clock behind. */
+    void delaySeal(SimulatedNode node) {
+        LOGGER.info("slowing the disk and the seal of {}", node);
+        timer.runAtHeal(
+                slowDisk(node, cluster.getLayout().settings().convergence().tickInterval()));
+        if (hasCorrectClock(node)) {
+            setClockOffset(node, -getMaxSkewMicros());
         }
     }
 
-    private void slowDisk(SimulatedNode node, Duration maxLatency) {
+    /** Returns the action that restores the latency. */
+    private Runnable slowDisk(SimulatedNode node, Duration maxLatency) {
         SimulatedProcess process = node.getProcess();
         process.setMaxDiskLatencyNanos(maxLatency.toNanos());
-        timer.runLater(() -> process.setMaxDiskLatencyNanos(
-                cluster.getLayout().maxDiskLatency().toNanos()));
+        return () -> process.setMaxDiskLatencyNanos(
+                cluster.getLayout().maxDiskLatency().toNanos());
     }
 
     void fillDisk() {
@@ -168,12 +171,18 @@ final class TransientFaults {
         });
     }
 
-    /** Moves a correct clock to another offset that keeps it within maxClockOffset of every other correct clock. */
     void skewClock() {
-        long maxOffsetMicros =
-                cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000 * 2 / 5;
-        cluster.drawNode(node -> Math.abs(node.getMachine().getClock().getOffsetMicros()) <= maxOffsetMicros)
-                .ifPresent(node -> setClockOffset(node, random.nextLong(-maxOffsetMicros, maxOffsetMicros)));
+        cluster.drawNode(this::hasCorrectClock)
+                .ifPresent(node -> setClockOffset(node, random.nextLong(-getMaxSkewMicros(), getMaxSkewMicros())));
+    }
+
+    private boolean hasCorrectClock(SimulatedNode node) {
+        return Math.abs(node.getMachine().getClock().getOffsetMicros()) <= getMaxSkewMicros();
+    }
+
+    /** Returns the offset up to which any two clocks are within maxClockOffset of each other. */
+    private long getMaxSkewMicros() {
+        return cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000 * 2 / 5;
     }
 
     /** Makes one clock at a time wrong by a second to ten years, in either direction. */
