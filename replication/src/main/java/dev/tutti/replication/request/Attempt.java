@@ -105,6 +105,11 @@ abstract class Attempt implements ReplicaResponder {
         coordinator.shard.loop().requireSuccess(fetch.thenRun(() -> request.retry(describeFailure())));
     }
 
+    /** Returns the refusal that {@link #describeFailure} names. */
+    final ReplicaStatus getRefusal() {
+        return refusal;
+    }
+
     final RequestFailure.Failed describeFailure() {
         String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + refusal.getDescription();
         return new RequestFailure.Failed(

@@ -92,6 +92,8 @@ final class FetchAttempt extends ReadAttempt {
 
     @Override
     void abandon() {
-        read.fail(describeFailure());
+        RequestFailure failure = describeFailure();
+        // The Java driver shows the message of an Invalid error, but replaces that of a ReadFailure with its own.
+        read.fail(getRefusal() == ReplicaStatus.TOO_LARGE ? new RequestFailure.Invalid(failure.message()) : failure);
     }
 }
