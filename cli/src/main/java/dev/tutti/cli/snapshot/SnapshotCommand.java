@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
@@ -38,7 +39,9 @@ public final class SnapshotCommand extends TransferCommand {
         }
         Instant startTime = Instant.now();
         Catalog catalog = selectKeyspaces(client.call(AdminEndpoint.CATALOG));
-        Files.createDirectories(directory);
+        // The files hold all data and the roles' password hashes.
+        Files.createDirectories(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         List<ExportRequest> spans = catalog.tables().stream()
                 .flatMap(table -> splitRing(table.id()))
                 .toList();
