@@ -2,9 +2,13 @@ package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.CqlSession;
+import java.io.Writer;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,6 +46,52 @@ class ShellTest {
 
                 (1 row)
                 """, "CREATE TABLE test.tracks");
+    }
+
+    @Test
+    void completesNamesAndKeepsPasswordsOutOfTheHistoryInATerminal() throws Exception {
+        cluster.runCql("CREATE TABLE test.albums (id int PRIMARY KEY); INSERT INTO test.albums (id) VALUES (1959)")
+                .assertSuccess();
+        Path screen = directory.resolve("screen");
+        String shell = "stty columns 120 rows 40; '%s' shell --host %s"
+                .formatted(CommandResult.LAUNCHER, cluster.getNode(1).getAddress());
+        var terminal = new ProcessBuilder("script", "--quiet", "--return", "--command", shell, "/dev/null")
+                .redirectOutput(screen.toFile());
+        terminal.environment().putAll(Map.of("TERM", "xterm", "TUTTI_JAVA_OPTIONS", "-Duser.home=" + directory));
+
+        Process process = CommandResult.useTestClasses(terminal).start();
+        try (Writer keyboard = process.outputWriter()) {
+            // The shell discards what is typed before its first prompt.
+            TestCluster.awaitCondition("the prompt")
+                    .until(() -> Files.readString(screen).contains("tutti>"));
+            keyboard.append("SELECT *\nFROM test.alb\t;\nCREATE ROLE app WITH PASSWORD = 'secret';\nEXIT\n")
+                    .flush();
+            TestCluster.awaitCondition("the shell exits").until(() -> !process.isAlive());
+        } finally {
+            process.destroy();
+        }
+
+        assertThat(screen).content().contains("1959");
+        assertThat(directory.resolve(".tutti_history"))
+                .content()
+                .contains("test.albums")
+                .doesNotContain("secret");
+    }
+
+    @Test
+    void namesTheLimitOfARowThatHasGrownTooLarge() {
+        cluster.runCql("CREATE TABLE test.covers (id int PRIMARY KEY, images map<int, blob>)")
+                .assertSuccess();
+        try (CqlSession session = cluster.connect(1)) {
+            for (int index = 0; index < 64; index++) {
+                session.execute(
+                        "UPDATE test.covers SET images[?] = ? WHERE id = 1", index, ByteBuffer.allocate(1 << 20));
+            }
+        }
+        String select = "SELECT id FROM test.covers WHERE id = 1";
+
+        cluster.runCql(select).assertFailure("63 MiB");
+        cluster.runCql("DELETE FROM test.covers WHERE id = 1; " + select).assertSuccess("(0 rows)");
     }
 
     @Test
