@@ -41,9 +41,6 @@ public interface Convergence {
      */
     void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash);
 
-    /** Records that a batch of hints arrived. A restarted shard keeps its seal and starts no pull while they do. */
-    void recordHintArrival();
-
     /** Records that an admitted write did not become durable, in the task that learns of the failure. */
     void recordLostWrite(int keyspaceId, int range, long stamp);
 

@@ -146,11 +146,6 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public void recordHintArrival() {
-        sealer.recordHintArrival();
-    }
-
-    @Override
     public void recordLostWrite(int keyspaceId, int range, long stamp) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         if (replica != null) {

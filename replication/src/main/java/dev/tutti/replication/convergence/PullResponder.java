@@ -63,9 +63,6 @@ final class PullResponder {
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
     private List<Link> findLinks(Endpoint sender, PullRequest request) {
         TransferScope scope = request.scope();
-        if (sealer.isAwaitingHints()) {
-            throw new TransferException("the source is taking hints");
-        }
         if (coversKeyspace(scope)
                 && request.schemaEpoch() < context.getSchemaEpoch()
                 && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {

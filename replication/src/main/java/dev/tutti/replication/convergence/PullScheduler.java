@@ -143,7 +143,6 @@ final class PullScheduler {
     private @Nullable LaneKind getLaneKind(Link link, long nowNanos) {
         RangeReplica replica = link.replica;
         if (replica.step == Step.DISCARD
-                || sealer.isAwaitingHints()
                 || !link.peer.isReachable
                 || nowNanos - link.peer.nextPullNanos < 0
                 || !SourceFlags.has(link.reportedFlags, SourceFlags.PULLABLE)) {

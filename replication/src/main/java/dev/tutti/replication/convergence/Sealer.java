@@ -4,18 +4,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** Holds a shard's seal: the stamp at or below which it admits no more writes. Confined to the shard's event loop. */
 final class Sealer {
-    private static final int HINT_SILENCE_TICKS = 6;
-    private static final int HINT_DEADLINE_TICKS = 600;
-
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
     private final PurgeRules purgeRules;
     private long seal;
     private long durableSeal;
-    private final long hintDeadlineNanos;
-    private long lastHintNanos;
-    private boolean isAwaitingHints;
 
     Sealer(ConvergenceContext context, ReplicaTable table, StateStore store, PurgeRules purgeRules, long storedSeal) {
         this.context = context;
@@ -24,23 +18,6 @@ final class Sealer {
         this.purgeRules = purgeRules;
         seal = storedSeal;
         durableSeal = storedSeal;
-        lastHintNanos = context.getNowNanos();
-        hintDeadlineNanos =
-                lastHintNanos + HINT_DEADLINE_TICKS * context.settings().getTickNanos();
-        isAwaitingHints = storedSeal != Convergence.NO_WATERMARK;
-    }
-
-    void recordHintArrival() {
-        lastHintNanos = context.getNowNanos();
-    }
-
-    /** Returns true from a restart until hints stop arriving, or until the deadline. */
-    boolean isAwaitingHints() {
-        long nowNanos = context.getNowNanos();
-        isAwaitingHints &= nowNanos - hintDeadlineNanos < 0
-                && nowNanos - lastHintNanos
-                        < HINT_SILENCE_TICKS * context.settings().getTickNanos();
-        return isAwaitingHints;
     }
 
     long getSeal() {
@@ -59,9 +36,6 @@ final class Sealer {
 
     /** Raises the seal to the margin behind the clock. The future completes when it is durable. */
     CompletableFuture<Void> advance() {
-        if (isAwaitingHints()) {
-            return CompletableFuture.completedFuture(null);
-        }
         long tickMicros = context.settings().getTickMicros();
         long dueMicros = context.sealClock().getMicros() - context.settings().getSealMarginMicros();
         return raiseTo(Math.floorDiv(dueMicros, tickMicros) * tickMicros);

@@ -39,8 +39,8 @@ public final class HintService {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The longest outage for which hints are kept. */
-    private static final long MAX_OUTAGE_NANOS = TimeUnit.HOURS.toNanos(3);
+    /** After an outage this long, the replica's first round seals the oldest hints out; see journal/hints.md. */
+    private static final long MAX_OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ShardContext shard;
     private final Replica replica;
@@ -90,7 +90,6 @@ public final class HintService {
     }
 
     private CompletableFuture<HintReceipt> applyBatch(HintBatch batch) {
-        shard.convergence().recordHintArrival();
         return shard.scheduler()
                 .runOnLoop(
                         JobKind.HINTS,
