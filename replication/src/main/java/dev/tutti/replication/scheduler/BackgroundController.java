@@ -21,9 +21,6 @@ public final class BackgroundController {
     /** Fewer slow requests than this in a period say nothing about load. */
     private static final int MIN_SLOW_COUNT = 3;
 
-    /** If positive, the share at all times: a throttle for an operator to tune. */
-    private static final double FIXED_SHARE = Double.parseDouble(System.getProperty("tutti.backgroundShare", "0"));
-
     private volatile double share = 1;
     private long periodStartNanos;
     private long requestCount;
@@ -35,7 +32,7 @@ public final class BackgroundController {
 
     /** Returns the seconds of background work that each shard may do per second. */
     public double getShare() {
-        return FIXED_SHARE > 0 ? FIXED_SHARE : share;
+        return share;
     }
 
     /** Adds the requests that a shard finished since its last report, and adjusts the share once per period. */
