@@ -14,7 +14,7 @@ same command took 0.43 s. The cost only moves to the requests that grow the heap
 heap by default, and a fixed, pre-touched one with `TUTTI_HEAP_SIZE`.
 
 ZGC's heap is shared memory, so transparent huge pages depend on `shmem_enabled`, not on the usual `enabled`. The launcher
-asks for them only if that allows it. It is `never` on the development machine, so their gain is not measured.
+asks for them only if that allows it. [Their gain](heap.md) was later found to be nil there.
 
 ## Starting `tutti status`
 

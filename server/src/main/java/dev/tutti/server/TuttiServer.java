@@ -239,11 +239,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 stopSignal.reportFailure(failure);
             }
         });
+        long trafficStartNanos = System.nanoTime();
         boolean needsWarmUp = WarmUp.isEnabled(configuration) && isClusterBusy(services.dataNode());
         // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
         if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && needsWarmUp) {
+            double operationsPerSecond =
+                    countReplicaOperations(services.dataNode()) * 1e9 / (System.nanoTime() - trafficStartNanos);
             var _ = WarmUp.run(
                     configuration,
+                    operationsPerSecond,
                     dataDirectory.getPath().resolve("warm-up"),
                     () -> stopSignal.isRaised() || state != NodeState.STARTING);
         }

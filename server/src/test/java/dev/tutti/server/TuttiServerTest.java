@@ -148,7 +148,8 @@ class TuttiServerTest {
         Path scratchDirectory = directory.resolve("scratch");
         var checkCount = new AtomicInteger();
 
-        long requestCount = WarmUp.run(secure, scratchDirectory, () -> checkCount.incrementAndGet() > 100);
+        long requestCount =
+                WarmUp.run(secure, Double.MAX_VALUE, scratchDirectory, () -> checkCount.incrementAndGet() > 100);
 
         assertThat(requestCount).isPositive();
         assertThat(scratchDirectory).doesNotExist();

@@ -29,7 +29,7 @@ public record NodeOptions(
         int shards,
         long warmUpTimeoutNanos) {
     public static final NodeOptions DEFAULTS = new NodeOptions(
-            "127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, null, false, 0, 8_000_000_000L);
+            "127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, null, false, 0, 25_000_000_000L);
 
     private static final int MAX_SHARDS = 256;
 

@@ -28,6 +28,12 @@ public final class WarmUp {
     /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
     private static final long MIN_REQUEST_COUNT = 50_000;
 
+    /** The rate of replica operations from which a warm-up may take all of its timeout. */
+    private static final double FULL_LOAD_OPERATIONS_PER_SECOND = 20_000;
+
+    /** Even a light load gains from loaded classes and the first compiler tier. */
+    private static final double MIN_TIMEOUT_SHARE = 0.2;
+
     private WarmUp() {}
 
     /** On one processor, the compiler and the real replica leave the scratch cluster too little time to start. */
@@ -39,11 +45,17 @@ public final class WarmUp {
     /**
      * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
      *
+     * @param operationsPerSecond the node's load as a replica. A lighter load needs less compiled code, and so less time
      * @return the number of synthetic requests that succeeded
      */
-    public static long run(Configuration configuration, Path scratchDirectory, BooleanSupplier isCancelled) {
+    public static long run(
+            Configuration configuration,
+            double operationsPerSecond,
+            Path scratchDirectory,
+            BooleanSupplier isCancelled) {
         long startNanos = System.nanoTime();
-        long timeoutNanos = configuration.node().warmUpTimeoutNanos();
+        long timeoutNanos = (long) (configuration.node().warmUpTimeoutNanos()
+                * Math.clamp(operationsPerSecond / FULL_LOAD_OPERATIONS_PER_SECOND, MIN_TIMEOUT_SHARE, 1));
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
         try (var cluster = new ScratchCluster(scratchDirectory, configuration)) {
             var load = new SyntheticLoad(cluster.start(timeoutNanos));
