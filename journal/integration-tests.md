@@ -20,10 +20,9 @@ timed out after a minute. The keyspace before it had a new replication factor, w
 closed the control connection. The driver's schema refresh, a second after the event, found no connection, and the
 session never refreshed again: every later schema statement hung.
 
-The server now closes the connection only if a node joined or left, and at least 5 s after its last schema event. Two
-gaps remain. A schema statement in the second during which the driver reconnects can still wedge it, as after any loss
-of a control connection. And a session that is open when a new replication factor first appears keeps its old tokens
-until the next join or departure, which costs a hop.
+The server now closes the connection only if a node joined or left, and at least 5 s after its last schema event. One
+gap remains: a schema statement in the second during which the driver reconnects can still wedge it, as after any loss
+of a control connection. [user-review.md](user-review.md) covers the tokens of a new replication factor.
 
 ## Joining nodes caused client errors
 

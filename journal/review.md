@@ -22,8 +22,6 @@ Left open:
 
 - Peers are trusted. A message that cannot be parsed is dropped, but one that parses and breaks an invariant, such as
   unsorted rows or a missing CBOR component, is applied or stops the node. Checksums and mutual TLS are the only guard.
-- One row, or one partition's range tombstones, can grow past the 64 MiB limit of a message. Remote replicas then cannot
-  return it, and the read times out instead of naming the cause.
 - `requests.timeout` applies per attempt, so a read that repairs or retries can take a small multiple of it.
 
 ## Changed tests

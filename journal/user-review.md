@@ -1,0 +1,68 @@
+# Using Tutti as a newcomer
+
+A reviewer who wrote none of the code ran the documented commands from a fresh clone with an empty Maven cache, from the
+release archive, and with clients that had never been tried. Each finding below had passed all tests.
+
+## Scans lost rows
+
+A page that took over 500 ms was returned early, even without rows. The protocol allows that, and the test client went on
+to the next page. The Python driver 3.25 and the Java driver 4.19 do not: their iterators fetch one further page, and end
+if it is empty.
+
+The first hint was cqlsh printing one row of three. That was a wrong lead, since that cqlsh prints only the first page
+outside a terminal, but it led to the Python driver's source. Minutes later the whole suite on two cores failed with a scan
+of 1 row out of 900: key 769 has the lowest token, and the next, 23, was deleted.
+
+| Option | Outcome |
+|---|---|
+| Empty pages only for drivers known to handle them | Rejected: `one()` and its kin report "no row" for an empty first page in every driver |
+| No time limit on pages | Rejected: a slow scan with rows would time out where it now progresses |
+| End a page early only once it has a row | Chosen. A very long run of tombstones now ends in the client's timeout, an error instead of a wrong answer |
+
+## An open session kept old tokens after a new replication factor
+
+The Java driver rebuilds its ring only when its set of nodes changes. Tokens depended on the factors in use.
+
+| Option | Outcome |
+|---|---|
+| Announce the control node as removed; the driver reconnects and finds it added | Rejected from the driver's logic: a client that reaches only that node would never reconnect |
+| Announce a peer as removed, and close the control connection 5 s later | Works. Used for factors above 3 only, since a schema statement during the reconnection can stall that driver's schema refresh |
+| Balance factors 1 and 2 only in lists that a change touches anyway | Few more tokens, but a first keyspace of factor 1 on 12 nodes got 0 to 683 ranges per node |
+| Always balance factors 1 and 2 | Chosen: 335 to 345 ranges. It doubles the tokens (7.9 instead of 4.2 per node at 150 nodes) and adds up to a tenth more peers |
+
+Two wrong guesses followed. Planning again was assumed to change nothing, but with uneven racks a reordered list lets the
+balancer find further moves, so the ring is now planned only when its nodes or its list length change. And a list that was
+only reordered settled at once, so a cancelled join no longer restored the tokens; it now waits for the last move.
+
+## Smaller findings
+
+| Finding | Found by | Fix |
+|---|---|---|
+| Over TLS the shell refused 127.0.0.1: the Java driver checks the certificate against the reverse DNS name | A secure cluster on the default addresses. The tests' addresses have no names | Certificates include the names; the commands check the address |
+| A row above 64 MiB timed out | Earlier review | Replicas refuse it. As a `ReadFailure` the cause was invisible, because the Java driver replaces that message, so it is `Invalid` |
+| Concurrent `ALTER ROLE` could undo a change | Earlier review | The change names the value that it read. Separate fields would have changed the meaning of stored votes |
+| `rack: 010` became `8`, and a YAML alias its own name | Reading | SnakeYAML's node tree, without implicit types |
+| `tutti status` showed no move until a receiver reported one, and nothing when the acceptor majority was lost | A test that waited for "no moves" and went on too early | Both come from the metadata |
+| A new keyspace's repair lag was the age of the oldest table | The status page's new history | Lag is computed per keyspace |
+| cqlsh could not print `LIST ROLES` | cqlsh | An empty `system_auth` |
+| Credentials were not synced; snapshots were readable by all | Reading against `fsync` semantics | Fixed |
+
+No mismatch was found in the frame, option and error layouts of protocol v4, or in the ownership of Netty's buffers. Three
+nodes on the NIO transport with paranoid leak detection served load, a kill, a snapshot and a drain without a report.
+
+Of 74 variants of a CSV file, 34 gave the expected rows, 16 had changed values that were stored as typed, and 23 were
+refused with the line and the cause. One kept a space after the delimiter in a text, as RFC 4180 says.
+
+Left open: partial frames sent before login share the shard's byte budget, so a few hundred such connections can cause
+`Overloaded` until the login timeout closes them. The total in a move's progress falls as receivers finish.
+
+## Ring changes on real processes
+
+Moving 4.5 million rows between 6 and 12 idle nodes took 1.00 times the minimum when growing. Shrinking took 1.04 times
+when the six decommissions were sent at the same moment, and 1.18 times when they were spread over the seconds that six
+commands need to start. The likely cause is that each one plans again and abandons some fills, in a move of only 16 s.
+
+The ring test at 1,000 operations/s and 40,000 listeners failed on ten processors that other jobs had loaded to five times
+their capacity. It gave no wrong answer, but 675 errors other than closed connections, in stalls of several seconds when
+moves began. Doubling or halving a cluster gives half of the ranges two new replicas, so their quorums wait for a new one
+to start its fill, for at most 1.5 s. `tutti demo` also failed there, with timeouts.
