@@ -34,12 +34,14 @@ public record RingSlice(int index, int count) {
 
     /** Returns whether the token of a {@code bigint} partition key lies in this slice. */
     public boolean containsKey(long partitionKey) {
-        if (count == 1) {
-            return true;
-        }
+        return count == 1 || Math.unsignedMultiplyHigh(computeToken(partitionKey) ^ Long.MIN_VALUE, count) == index;
+    }
+
+    /** Returns the Murmur3 token of a {@code bigint} partition key. */
+    public static long computeToken(long partitionKey) {
         var token = (Murmur3Token)
                 TOKEN_FACTORY.hash(ByteBuffer.allocate(Long.BYTES).putLong(0, partitionKey));
-        return Math.unsignedMultiplyHigh(token.getValue() ^ Long.MIN_VALUE, count) == index;
+        return token.getValue();
     }
 
     /** Returns the host ids of the nodes that replicate some of this slice in {@code keyspace}. */

@@ -10,6 +10,8 @@ import java.util.List;
  * @param value the value that an update gives to all its cells; unique among all writes
  * @param timestampMicros the client timestamp of a write
  * @param limit the LIMIT of a read, or 0
+ * @param pageSize the rows per page of a read, or 0 for the driver's default
+ * @param reversed whether a read asks for descending row order
  * @param startMicros the recorder's Unix time before the request was sent
  * @param rows the result of a successful read, in the order received
  */
@@ -20,6 +22,8 @@ public record Event(
         long value,
         long timestampMicros,
         int limit,
+        int pageSize,
+        boolean reversed,
         Level level,
         long startMicros,
         long endMicros,
@@ -34,6 +38,8 @@ public record Event(
         UPDATE,
         DELETE,
         READ,
+        /** What a token-range scan showed of one partition. Its mask is 0 if the partition lies outside that range. */
+        SCAN,
         /** A read after the load has ended and the cluster was given time to converge. */
         FINAL_READ,
         /** The last event of a complete file. */
@@ -61,7 +67,7 @@ public record Event(
         UNKNOWN
     }
 
-    /** A cell without a value is 0. */
+    /** A cell without a value is 0; a negative one is malformed. */
     public record ResultRow(int row, long first, long second) {}
 
     /** Returns the mask of the rows from {@code startRow} to {@code endRow} (exclusive). */
@@ -71,6 +77,11 @@ public record Event(
 
     static boolean containsCell(int cellMask, int cell) {
         return (cellMask >> cell & 1) == 1;
+    }
+
+    /** A LIMIT or a small page may take several round trips, and then only each row is read atomically. */
+    boolean isReadAtomically() {
+        return limit == 0 && pageSize == 0;
     }
 
     boolean hasEffect() {

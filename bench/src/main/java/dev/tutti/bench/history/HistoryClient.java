@@ -6,13 +6,18 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.client.Failures;
 import dev.tutti.bench.client.Pages;
+import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.client.SessionPool;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
@@ -20,15 +25,33 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends requests on the history table through one session, and appends each with its outcome to a file. Thread-safe. */
 final class HistoryClient {
-    static final String TABLE = "history";
-    static final String DEFINITION = "k bigint, c int, a bigint, b bigint, PRIMARY KEY (k, c)";
+    static final String TABLE = "cell_history";
+    /** Every write of {@code b} also sets element 0 of {@code m} to the same value, so the checks cover collections. */
+    static final String DEFINITION = "k bigint, c int, a bigint, b bigint, m map<int, bigint>, PRIMARY KEY (k, c)";
+
+    private static final String SELECT = "SELECT c, a, b, m, k";
 
     /** Unix time that advances monotonically, so that a step of the system clock cannot reorder events. */
     private static final LongSupplier CLOCK = createClock();
 
     /** An {@link Event} that has not been sent yet. */
     record Request(
-            Event.Type type, long key, int cellMask, long value, long timestampMicros, int limit, Event.Level level) {}
+            Event.Type type,
+            long key,
+            int cellMask,
+            long value,
+            long timestampMicros,
+            int limit,
+            int pageSize,
+            boolean reversed,
+            Event.Level level) {
+        static Request createRead(Event.Type type, long key, int cellMask, int pageSize, Event.Level level) {
+            return new Request(type, key, cellMask, 0, 0, 0, pageSize, false, level);
+        }
+    }
+
+    /** A scan of the tokens from {@code firstToken} to {@code lastToken}, inclusive, in which {@code keys} lie. */
+    record Scan(long firstToken, long lastToken, List<Long> keys, int pageSize, Event.Level level) {}
 
     private final CqlSession session;
     private final HistoryFile file;
@@ -39,20 +62,27 @@ final class HistoryClient {
     private final PreparedStatement deletePartition;
     private final PreparedStatement selectRow;
     private final PreparedStatement selectRange;
+    private final PreparedStatement selectReversedRange;
     private final PreparedStatement selectPartition;
+    private final PreparedStatement selectTokenRange;
 
     HistoryClient(CqlSession session, String table, HistoryFile file) {
         this.session = session;
         this.file = file;
         String from = " FROM " + table + " WHERE k = ?";
-        this.updateRow = SessionPool.prepare(session, "UPDATE " + table + " SET a = ?, b = ? WHERE k = ? AND c = ?");
+        this.updateRow =
+                SessionPool.prepare(session, "UPDATE " + table + " SET a = ?, b = ?, m = m + ? WHERE k = ? AND c = ?");
         this.deleteFirstCell = SessionPool.prepare(session, "DELETE a" + from + " AND c = ?");
         this.deleteRow = SessionPool.prepare(session, "DELETE" + from + " AND c = ?");
         this.deleteRange = SessionPool.prepare(session, "DELETE" + from + " AND c >= ? AND c < ?");
         this.deletePartition = SessionPool.prepare(session, "DELETE" + from);
-        this.selectRow = SessionPool.prepare(session, "SELECT c, a, b" + from + " AND c = ?");
-        this.selectRange = SessionPool.prepare(session, "SELECT c, a, b" + from + " AND c >= ? AND c < ? LIMIT ?");
-        this.selectPartition = SessionPool.prepare(session, "SELECT c, a, b" + from);
+        this.selectRow = SessionPool.prepare(session, SELECT + from + " AND c = ?");
+        String selectSlice = SELECT + from + " AND c >= ? AND c < ?";
+        this.selectRange = SessionPool.prepare(session, selectSlice + " LIMIT ?");
+        this.selectReversedRange = SessionPool.prepare(session, selectSlice + " ORDER BY c DESC LIMIT ?");
+        this.selectTokenRange =
+                SessionPool.prepare(session, SELECT + " FROM " + table + " WHERE token(k) >= ? AND token(k) <= ?");
+        this.selectPartition = SessionPool.prepare(session, SELECT + from);
     }
 
     static long readClockMicros() {
@@ -65,26 +95,71 @@ final class HistoryClient {
      * @param coordinator null lets the driver choose
      */
     CompletionStage<?> send(Request request, @Nullable Node coordinator) {
-        Statement<?> statement = createStatement(request)
-                .setConsistencyLevel(
-                        DefaultConsistencyLevel.valueOf(request.level().name()))
-                .setNode(coordinator);
+        Statement<?> statement = applyOptions(createStatement(request), request.pageSize(), request.level());
         long startMicros = readClockMicros();
-        return Pages.readAll(
-                        session, statement, row -> new Event.ResultRow(row.getInt(0), row.getLong(1), row.getLong(2)))
-                .whenComplete((rows, failure) -> file.append(new Event(
-                        request.type(),
-                        request.key(),
-                        request.cellMask(),
-                        request.value(),
-                        request.timestampMicros(),
-                        request.limit(),
-                        request.level(),
-                        startMicros,
-                        readClockMicros(),
-                        classifyOutcome(failure),
-                        failure == null ? "" : Failures.getErrorClass(failure),
-                        failure == null ? rows : List.of())));
+        return Pages.readAll(session, statement.setNode(coordinator), HistoryClient::decodeRow)
+                .whenComplete((rows, failure) -> appendEvent(request, startMicros, rows, failure));
+    }
+
+    /**
+     * Sends {@code scan}, and appends an event for each of its keys and for each other partition that it returns.
+     *
+     * @param minKey returned partitions below this key are ignored, because an earlier run may have written them
+     */
+    CompletionStage<?> scan(Scan scan, long minKey) {
+        Statement<?> statement =
+                applyOptions(selectTokenRange.bind(scan.firstToken(), scan.lastToken()), scan.pageSize(), scan.level());
+        long startMicros = readClockMicros();
+        return Pages.readAll(session, statement, row -> Map.entry(row.getLong("k"), decodeRow(row)))
+                .whenComplete((rows, failure) -> {
+                    var rowsByKey = new LinkedHashMap<Long, List<Event.ResultRow>>();
+                    scan.keys().forEach(key -> rowsByKey.put(key, new ArrayList<>()));
+                    if (failure == null) {
+                        rows.stream()
+                                .filter(row -> row.getKey() >= minKey)
+                                .forEach(row -> rowsByKey
+                                        .computeIfAbsent(row.getKey(), _ -> new ArrayList<>())
+                                        .add(row.getValue()));
+                    }
+                    rowsByKey.forEach((key, partition) ->
+                            appendEvent(createScanRequest(scan, key), startMicros, partition, failure));
+                });
+    }
+
+    private static Request createScanRequest(Scan scan, long key) {
+        long token = RingSlice.computeToken(key);
+        int cellMask = token >= scan.firstToken() && token <= scan.lastToken() ? Event.ALL_CELLS : 0;
+        return Request.createRead(Event.Type.SCAN, key, cellMask, scan.pageSize(), scan.level());
+    }
+
+    private static Statement<?> applyOptions(Statement<?> statement, int pageSize, Event.Level level) {
+        return statement.setPageSize(pageSize).setConsistencyLevel(DefaultConsistencyLevel.valueOf(level.name()));
+    }
+
+    private static Event.ResultRow decodeRow(Row row) {
+        long second = row.getLong(2);
+        Map<Integer, Long> expectedElements = second == 0 ? Map.of() : Map.of(0, second);
+        boolean isConsistent = expectedElements.equals(row.getMap(3, Integer.class, Long.class));
+        return new Event.ResultRow(row.getInt(0), row.getLong(1), isConsistent ? second : -1);
+    }
+
+    private void appendEvent(
+            Request request, long startMicros, List<Event.ResultRow> rows, @Nullable Throwable failure) {
+        file.append(new Event(
+                request.type(),
+                request.key(),
+                request.cellMask(),
+                request.value(),
+                request.timestampMicros(),
+                request.limit(),
+                request.pageSize(),
+                request.reversed(),
+                request.level(),
+                startMicros,
+                readClockMicros(),
+                classifyOutcome(failure),
+                failure == null ? "" : Failures.getErrorClass(failure),
+                failure == null ? rows : List.of()));
     }
 
     /** Returns the replicas of {@code key} in the driver's token map, or nothing without token-aware routing. */
@@ -122,12 +197,16 @@ final class HistoryClient {
             }
             return delete.setQueryTimestamp(request.timestampMicros());
         }
+        int limit = request.limit() == 0 ? Integer.MAX_VALUE : request.limit();
         if (singleRow) {
             return selectRow.bind(key, startRow);
         }
+        if (request.reversed()) {
+            return selectReversedRange.bind(key, startRow, endRow, limit);
+        }
         return mask == Event.ALL_CELLS && request.limit() == 0
                 ? selectPartition.bind(key)
-                : selectRange.bind(key, startRow, endRow, request.limit() == 0 ? Integer.MAX_VALUE : request.limit());
+                : selectRange.bind(key, startRow, endRow, limit);
     }
 
     private Statement<?> createBatch(Request request) {
@@ -141,13 +220,14 @@ final class HistoryClient {
     }
 
     private BoundStatement bindUpdate(Request request, int row) {
-        BoundStatement update = updateRow.bind(request.value(), request.value(), request.key(), row);
-        for (int column = 0; column < 2; column++) {
-            if (!Event.containsCell(request.cellMask(), 2 * row + column)) {
-                update = update.unset(column);
-            }
+        long value = request.value();
+        BoundStatement update = updateRow.bind(value, value, Map.of(0, value), request.key(), row);
+        if (!Event.containsCell(request.cellMask(), 2 * row)) {
+            update = update.unset(0);
         }
-        return update;
+        return Event.containsCell(request.cellMask(), 2 * row + 1)
+                ? update
+                : update.unset(1).unset(2);
     }
 
     private static LongSupplier createClock() {

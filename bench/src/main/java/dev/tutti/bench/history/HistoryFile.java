@@ -48,7 +48,20 @@ public final class HistoryFile implements AutoCloseable {
                 throw failure;
             }
             writer.write(new Event(
-                    Event.Type.END, 0, 0, 0, 0, 0, Event.Level.ONE, 0, 0, Event.Outcome.SUCCESS, "", List.of()));
+                    Event.Type.END,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    0,
+                    false,
+                    Event.Level.ONE,
+                    0,
+                    0,
+                    Event.Outcome.SUCCESS,
+                    "",
+                    List.of()));
         }
     }
 

@@ -1,13 +1,17 @@
 package dev.tutti.bench.history;
 
 import com.datastax.oss.driver.api.core.metadata.Node;
+import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.history.HistoryClient.Request;
+import dev.tutti.bench.history.HistoryClient.Scan;
 import dev.tutti.bench.load.BulkExecutor;
 import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +30,13 @@ public final class HistoryRecorder {
     /** One device has a clock of this resolution, which produces equal timestamps. */
     private static final long COARSE_CLOCK_MICROS = 100_000;
 
+    private static final int READS_PER_SCAN = 50;
+    /** A scan extends 2^48 to 2^57 tokens to each side of an active partition: 1/32,768 to 1/64 of the ring in all. */
+    private static final int MIN_SCAN_RADIUS_BITS = 48;
+
+    private static final int MAX_SCAN_RADIUS_BITS = 57;
+    private static final int MAX_SCAN_PAGE_SIZE = 40;
+
     private static final int FINAL_READ_CONCURRENCY = 64;
 
     private final List<HistoryClient> clients;
@@ -35,6 +46,8 @@ public final class HistoryRecorder {
     private final SplittableRandom seeds;
     private final AtomicLong lastValue;
     private final long firstKey;
+    /** The keys from {@code firstKey} on that have become active. Guarded by {@code this}, as sources run concurrently. */
+    private final NavigableMap<Long, Long> keysByToken = new TreeMap<>();
 
     /**
      * @param generatorIndex must differ between recorders with the same seed
@@ -59,11 +72,7 @@ public final class HistoryRecorder {
         return clients.stream()
                 .<OperationSource>map(client -> {
                     SplittableRandom random = seeds.split();
-                    return () -> {
-                        boolean isWrite = random.nextBoolean();
-                        return new Operation(
-                                isWrite, client.send(isWrite ? createWrite(random) : createRead(random), null));
-                    };
+                    return () -> sendOperation(client, random);
                 })
                 .toList();
     }
@@ -86,8 +95,19 @@ public final class HistoryRecorder {
         });
     }
 
+    private Operation sendOperation(HistoryClient client, SplittableRandom random) {
+        if (random.nextBoolean()) {
+            return new Operation(true, client.send(createWrite(random), null));
+        }
+        return new Operation(
+                false,
+                random.nextInt(READS_PER_SCAN) == 0
+                        ? client.scan(createScan(random), firstKey)
+                        : client.send(createRead(random), null));
+    }
+
     private static Request createFinalRead(long key, Event.Level level) {
-        return new Request(Event.Type.FINAL_READ, key, Event.ALL_CELLS, 0, 0, 0, level);
+        return Request.createRead(Event.Type.FINAL_READ, key, Event.ALL_CELLS, 0, level);
     }
 
     private Request createWrite(SplittableRandom random) {
@@ -112,6 +132,8 @@ public final class HistoryRecorder {
                 lastValue.incrementAndGet(),
                 timestampMicros,
                 0,
+                0,
+                false,
                 chooseLevel(random));
     }
 
@@ -119,7 +141,29 @@ public final class HistoryRecorder {
         long key = random.nextInt(4) == 0 ? random.nextLong(firstKey, getNewestKey() + 1) : chooseActiveKey(random);
         int cellMask = random.nextBoolean() ? Event.ALL_CELLS : chooseRange(random);
         int limit = random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0;
-        return new Request(Event.Type.READ, key, cellMask, 0, 0, limit, chooseLevel(random));
+        int pageSize = random.nextInt(5) == 0 ? random.nextInt(1, 4) : 0;
+        boolean reversed = random.nextInt(5) == 0;
+        return new Request(Event.Type.READ, key, cellMask, 0, 0, limit, pageSize, reversed, chooseLevel(random));
+    }
+
+    private Scan createScan(SplittableRandom random) {
+        long radius = 1L << random.nextInt(MIN_SCAN_RADIUS_BITS, MAX_SCAN_RADIUS_BITS + 1);
+        long token = RingSlice.computeToken(chooseActiveKey(random));
+        long center = Math.clamp(token, Long.MIN_VALUE + radius, Long.MAX_VALUE - radius);
+        int pageSize = random.nextBoolean() ? random.nextInt(1, MAX_SCAN_PAGE_SIZE + 1) : 0;
+        return new Scan(
+                center - radius,
+                center + radius,
+                findKeys(center - radius, center + radius),
+                pageSize,
+                chooseLevel(random));
+    }
+
+    private synchronized List<Long> findKeys(long firstToken, long lastToken) {
+        for (long key = firstKey + keysByToken.size(); key <= getNewestKey(); key++) {
+            keysByToken.put(RingSlice.computeToken(key), key);
+        }
+        return List.copyOf(keysByToken.subMap(firstToken, true, lastToken, true).values());
     }
 
     /** Favors the newest partitions: a sixth of the requests go to one. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read must show, in each cell that it covers, a write that began before the read ended, was not refused, and does
  * not lose to: a write acknowledged before the read began, if their replica sets overlap; what an earlier quorum read
- * showed, if it is a quorum read; or another write that the same read shows and that includes the cell.
+ * showed, in any cell of that write, if it is a quorum read; or another write that the same read shows and that includes the cell.
  */
 final class PartitionChecker {
     /** The conflict order: higher timestamp, then delete, then greater value. Deletes of one timestamp are equivalent. */
@@ -118,8 +118,21 @@ final class PartitionChecker {
             }
         }
         if (read.level() != Level.ONE) {
-            observations.put(read, shown);
+            observations.put(read, extendToWholeUpdates(shown));
         }
+    }
+
+    /** Applies each update in {@code shown} to all its cells. Deletes are left out, since several may explain an absence. */
+    private static Event[] extendToWholeUpdates(Event[] shown) {
+        Event[] extended = shown.clone();
+        for (Event write : shown) {
+            for (int cell = 0; cell < Event.CELL_COUNT; cell++) {
+                if (write.type() == Event.Type.UPDATE && Event.containsCell(write.cellMask(), cell)) {
+                    extended[cell] = chooseWinner(extended[cell], write);
+                }
+            }
+        }
+        return extended;
     }
 
     /** Returns the least write that {@code cell} can have shown, or the initial state after a violation. */
@@ -185,6 +198,8 @@ final class PartitionChecker {
                 0,
                 timestampMicros,
                 0,
+                0,
+                false,
                 Level.ALL,
                 0,
                 0,
@@ -197,8 +212,7 @@ final class PartitionChecker {
     private Event findSiblingWrite(Event read, int cell, long[] values) {
         Event winner = INITIAL_STATE;
         for (int other = 0; other < Event.CELL_COUNT; other++) {
-            // A LIMIT read may fetch further rows in a second round trip, so only each of its rows is atomic.
-            Event write = values[other] > 0 && (read.limit() == 0 || other / 2 == cell / 2)
+            Event write = values[other] > 0 && (read.isReadAtomically() || other / 2 == cell / 2)
                     ? updatesByValue.get(values[other])
                     : null;
             if (write != null && Event.containsCell(write.cellMask(), cell)) {
@@ -217,7 +231,7 @@ final class PartitionChecker {
     private static long @Nullable [] decodeCells(Event read) {
         long[] values = new long[Event.CELL_COUNT];
         int lastRow = -1;
-        for (Event.ResultRow row : read.rows()) {
+        for (Event.ResultRow row : read.reversed() ? read.rows().reversed() : read.rows()) {
             if (row.row() <= lastRow
                     || row.row() >= Event.ROW_COUNT
                     || !Event.containsCell(read.cellMask(), 2 * row.row())
@@ -229,9 +243,15 @@ final class PartitionChecker {
             values[2 * lastRow + 1] = row.second();
         }
         boolean limitReached = read.limit() > 0 && read.rows().size() >= read.limit();
-        int coveredMask = read.cellMask() & Event.maskRows(0, limitReached ? lastRow + 1 : Event.ROW_COUNT);
+        int coveredMask = read.cellMask() & (limitReached ? maskTraversedRows(read) : Event.ALL_CELLS);
         Arrays.setAll(values, cell -> Event.containsCell(coveredMask, cell) ? values[cell] : NOT_COVERED);
         return limitReached && read.rows().size() > read.limit() ? null : values;
+    }
+
+    /** Returns the mask of the rows up to the last returned one, in the direction of {@code read}. */
+    private static int maskTraversedRows(Event read) {
+        int lastRow = read.rows().getLast().row();
+        return read.reversed() ? Event.maskRows(lastRow, Event.ROW_COUNT) : Event.maskRows(0, lastRow + 1);
     }
 
     private Event report(ViolationKind kind, Event read, int cell, Object evidence) {

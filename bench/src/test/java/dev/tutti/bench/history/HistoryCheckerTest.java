@@ -31,6 +31,8 @@ class HistoryCheckerTest {
 
     private final List<Event> events = new ArrayList<>();
     private HistoryChecker checker = new HistoryChecker(3, 0, false, List.of());
+    private int pageSize;
+    private boolean reversed;
 
     @Test
     void acceptsUnknownWriteThatAppearsLate() throws IOException {
@@ -64,6 +66,48 @@ class HistoryCheckerTest {
 
         addRead(QUORUM, 1, createRow(1, 1));
         assertThat(findViolations()).containsExactly(ViolationKind.LOST_WRITE);
+    }
+
+    @Test
+    void appliesLimitAndOrderOfReversedRead() throws IOException {
+        addUpdate(ROW_0 | ROW_1, 1, 10, QUORUM, SUCCESS);
+        reversed = true;
+        addRead(QUORUM, 0, createRow(1, 1), createRow(0, 1));
+        addRead(QUORUM, 1, createRow(1, 1));
+        assertThat(findViolations()).isEmpty();
+
+        addRead(QUORUM, 1, createRow(0, 1));
+        addRead(QUORUM, 0, createRow(0, 1), createRow(1, 1));
+        assertThat(findViolations()).containsExactlyInAnyOrder(ViolationKind.LOST_WRITE, ViolationKind.INVALID_RESULT);
+    }
+
+    @Test
+    void requiresAtomicityWithinRowsOfPagedRead() throws IOException {
+        addUpdate(ROW_0 | ROW_1, 1, 10, QUORUM, UNKNOWN);
+        pageSize = 1;
+        addRead(ONE, 0, createRow(1, 1));
+        assertThat(findViolations()).isEmpty();
+
+        addRead(ONE, 0, new ResultRow(1, 1, 0));
+        assertThat(findViolations()).containsExactly(ViolationKind.PARTIAL_WRITE);
+    }
+
+    @Test
+    void detectsPartitionMissingFromScanOrOutsideItsRange() throws IOException {
+        addUpdate(ROW_0, 1, 10, QUORUM, SUCCESS);
+        addEvent(Event.Type.SCAN, Event.ALL_CELLS, 0, 0, 0, QUORUM, SUCCESS);
+        addEvent(Event.Type.SCAN, 0, 0, 0, 0, QUORUM, SUCCESS, createRow(0, 1));
+
+        assertThat(findViolations()).containsExactlyInAnyOrder(ViolationKind.LOST_WRITE, ViolationKind.INVALID_RESULT);
+    }
+
+    @Test
+    void requiresAllRowsOfUpdateOnceQuorumReadHasShownOne() throws IOException {
+        addUpdate(ROW_0 | ROW_1, 1, 10, QUORUM, UNKNOWN);
+        addRead(QUORUM, 1, createRow(0, 1));
+        addEvent(Event.Type.READ, ROW_1, 0, 0, 0, QUORUM, SUCCESS);
+
+        assertThat(findViolations()).containsExactly(ViolationKind.NON_MONOTONIC_READ);
     }
 
     @Test
@@ -204,6 +248,8 @@ class HistoryCheckerTest {
                 value,
                 timestampMicros,
                 limit,
+                pageSize,
+                reversed,
                 level,
                 startMicros,
                 startMicros + 500,
