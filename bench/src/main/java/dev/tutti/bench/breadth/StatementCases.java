@@ -43,7 +43,7 @@ final class StatementCases extends CaseGroup {
 
     @Override
     List<Table> getTables() {
-        return Stream.of("small", "wide", "large", "writes")
+        return Stream.of("tiny", "small", "wide", "large", "writes")
                 .map(name -> new Table(name, DEFINITION, ""))
                 .toList();
     }
@@ -57,6 +57,7 @@ final class StatementCases extends CaseGroup {
         }
         load.addAll(createLoadBatches(WIDE_ROW_COUNT, row -> bindInsert("wide", 0, row)));
         for (long key = 0; key < LARGE_PARTITION_COUNT; key++) {
+            load.add(bindInsert("tiny", key, 0));
             load.add(bind(INSERT.formatted("large"), key, 0, LARGE_VALUE));
             load.add(bind("INSERT INTO $large (k, c, tags, attributes) VALUES (?, 1, ?, ?)", key, TAGS, ATTRIBUTES));
         }
@@ -139,7 +140,8 @@ final class StatementCases extends CaseGroup {
                         "small-table-scan",
                         SCAN_CONCURRENCY,
                         _ -> new Read(
-                                bind("SELECT DISTINCT k FROM $large"), rows -> rows.size() == LARGE_PARTITION_COUNT)),
+                                bind("SELECT k, c, v FROM $tiny"),
+                                testRows(LARGE_PARTITION_COUNT, (row, _) -> isRow(row, row.getLong(0), 0)))),
                 new BreadthCase(
                         "large-read",
                         number -> new Read(
