@@ -17,6 +17,12 @@ public record RowSlice(byte[] start, byte[] end) {
         return new RowSlice(keyPrefix, RowKeys.computePrefixEnd(keyPrefix));
     }
 
+    public boolean isSingleRow() {
+        return end.length == start.length + 1
+                && end[start.length] == 0
+                && Arrays.equals(start, 0, start.length, end, 0, start.length);
+    }
+
     public boolean isEmpty() {
         return Arrays.compareUnsigned(start, end) >= 0;
     }

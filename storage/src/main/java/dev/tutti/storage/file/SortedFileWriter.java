@@ -43,18 +43,20 @@ public final class SortedFileWriter {
 
     /** Appends the current row, which must be above all earlier ones. */
     public void addRow(PartitionKey key, RowCursor row) throws IOException {
+        // A large row gets a block of its own, so that reads of its neighbours do not load it.
+        boolean isLarge = row.rowLength() >= blockBytes;
         PartitionKey previousKey = lastKey;
         if (!key.equals(previousKey)) {
             if (previousKey != null) {
                 Fragment.writeEnd(block, fragmentRowsOffset);
-                if (block.length() >= blockBytes) {
+                if (isLarge || block.length() >= blockBytes) {
                     finishBlock(previousKey, BlockIndex.PARTITION_END, false);
                 }
             }
             lastKey = key;
             summary.addPartition(key);
             beginFragment(key, row);
-        } else if (block.length() - fragmentRowsOffset >= blockBytes) {
+        } else if (isLarge || block.length() - fragmentRowsOffset >= blockBytes) {
             // Only a partition larger than a block is split, so a small one costs one read.
             Fragment.writeEnd(block, fragmentRowsOffset);
             var lastRow = new RowCursor().reset(block.array(), lastRowOffset, block.length() - lastRowOffset);

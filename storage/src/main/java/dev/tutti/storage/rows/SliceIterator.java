@@ -45,6 +45,10 @@ public final class SliceIterator implements RowIterator {
                     return row.compareKey(slice.end()) < 0;
                 }
             }
+            // The slice of one row ends with that row, and the next chunk may cost a disk read.
+            if (isPastStart && slice.isSingleRow()) {
+                return false;
+            }
             if (!(isPositioned ? chunks.nextChunk(row) : chunks.seekChunk(slice.start(), row))) {
                 return false;
             }
