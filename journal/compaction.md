@@ -40,6 +40,16 @@ already exclude most small files and the partition cache absorbs the partitions 
 The price is space: a compaction needs room for its whole output, up to one shard's size. Runs of bounded files would remove
 that, and were not built.
 
+## Debt under a bulk load
+
+Loading `zolt` rows into one node with a 256 MiB heap, on busy processors, left 73 files after 160 s, and rising. The
+scheduler steers by latency, a saturating load always has slow requests, and so compaction stayed at its floor of a fifth of
+a core. At 128 files the engine would have refused writes. The strategy was not the cause: the same load's compactions
+wrote only 1.3 times the flushed bytes, and leveling would have tripled that.
+
+From 36 files on, compaction now bypasses the scheduler as a flush does. Transfers stop at 32, so a catch-up alone cannot
+trigger it. Above 48 files the log also slows writers down; see [large writes](large-writes.md).
+
 ## Garbage
 
 Size tiers never reach the largest file of an idle table. Per-file tombstone thresholds were rejected, because a compaction

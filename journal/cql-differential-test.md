@@ -43,3 +43,22 @@ Cassandra keeps either value from run to run. The generator and the comparison n
 
 Afterwards, 60 seeds on three nodes (29,958 statements) with the fixed script, and 70 on the in-memory store (35,067),
 showed no difference.
+
+## Review of the exclusions
+
+A second reading, by a model that had not written the test, went through every skip and every case that the generator avoids.
+
+| Exclusion | Finding |
+|---|---|
+| Cassandra answers with an internal error | The same outcome stood for "no node answered", so a run against a dead Cassandra skipped everything and passed. A run now fails above 2% skips; the rate is about 0.1% |
+| Validity differs with an empty `IN`, or with an empty key beside contradictory bounds | Such a statement selects nothing, so the stores cannot diverge. Documented |
+| Bound collections are sorted with Tutti's own code first | Literals are not, so a wrong order would still differ from Cassandra's |
+| The generator's five avoided cases | Each is narrow and has a row in `docs/cql.md` |
+
+No exclusion hid a difference. Two gaps are in the generator: no TTL ever expires, and with default settings all data stays
+in one memtable, with at most one partition per range. The second is closed by starting Tutti with tiny limits.
+
+| Three Tutti nodes, after scans began to carry rows | Seeds | Differences |
+|---|---|---|
+| 16 ranges, 16 KiB memtables, 256-byte blocks, an 8 KiB cache | 9000 to 9149 | 0 |
+| Defaults; 30,089 statements, 32 skipped | 9200 to 9259 | 0 |
