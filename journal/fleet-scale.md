@@ -84,3 +84,89 @@ The load is that of runs 1 and 2. The outage lasted 149 s.
 Catch-up and cutover are fixed. The timeouts are not: survivors and joiners near 100% of their one core let requests wait
 until they expire. The counts vary 25-fold between runs at the same load. Whether the code or a few slow machines made
 run 4 worse was not isolated.
+
+## Runs 5 and 6: finding the causes, nodes at commit bf91161
+
+The sampler gained CPU per thread, packets, retransmissions and the collector's log. At saturation the tunnel runs at nice
+-10 and, with the hypervisor, takes about 65% of the core. The shard gets 15 to 20%, and for the first 90 s under load the C2
+compiler takes as much again. A node that has just started is therefore much slower than its peers.
+
+### The timeouts after a power loss did not reproduce
+
+| Run | Size | Load before the fault | Operations/s per node | Timeouts |
+|---|---|---|---|---|
+| 5, unchanged nodes | 30 | 50 s at saturation | 1,100 | 0 |
+| 6, unchanged nodes | 150 | 90 s at saturation | 800 | 0 |
+| 8, with the changes below | 150 | 25 s at 800, so still compiling | 800 | 0 |
+
+So no single change can claim this fix, and the cause of the 2,900 to 73,000 timeouts of runs 1, 2 and 4 is not isolated. The
+likely one is a few slow or uncompiled survivors that were offered more than they could serve: 800 operations/s per node
+leaves a compiled survivor about 10% of its core. Two guesses were wrong. Requests did not wait for gossip: reads avoid a
+silent replica at once, and writes never wait for the third one. Nor was it the collector: it started each cycle at 92% of the
+heap and needed 0.6 s, but no log had an allocation stall. Since then a shard that is overloaded refuses early
+([overload](overload.md)); that was never triggered in runs 7 to 9.
+
+Holding internode messages for some milliseconds, so that more share a packet, was considered and not built. About 60% of a
+survivor's packets belong to clients, and its internode messages already travelled two to a packet.
+
+### The throughput ratio is client fan-in
+
+| Run 6, the same 150 nodes and 30 generators | Operations/s per node | Packets per operation |
+|---|---|---|
+| Every generator connected to every node | 1,520 | 3.9 |
+| Each generator on one slice of the ring (`--ring-slices`, cf6a464) | 2,600 | 2.6 |
+
+This confirms run 1's guess. With all-to-all clients, the comparison between sizes changed two things at once: the node
+count and the connections per node. Slices hold the second constant, and also avoid the driver's quadratic query plan without
+replacing any part of the driver. The all-to-all ratio stays in the results, and is still a miss: 75% in run 8.
+
+### Join errors came from the planner
+
+Run 6 had 12,300 errors during the join. About 1,110 copies moved, but in only 710 ranges: the three replicas of a run of
+ranges each donated its last ranges, so many ranges got two or three new replicas. Their quorums needed a joiner, which was
+uncompiled and busy filling. The errors came in two bursts: when the moves began, and when drivers started to use the joiners.
+
+| Option | Outcome |
+|---|---|
+| Move one replica per epoch, whatever the plan | Not built. The second step still needs the first joiner for its quorums |
+| Warm a joiner up before it gets ranges | Not built. The warm-up gained little on one core (run 2) |
+| Donors prefer ranges without another move (5c7dfc6) | **0 errors** in run 7, in 70 s from start to the last cutover |
+
+Run 7's build also had the probes below and the admission control, but neither refused a request during the join.
+
+### An isolated node timed out instead of refusing
+
+Only gossip made a replica count as down, after 12 s, and a node whose own links fail may never hear it. Now the coordinator
+probes a replica that is late or has disconnected (c115b3f). The probe has the request's timeout. A shorter one would refuse
+sooner, but with a rack down it would turn every one-second stall of a survivor into errors. In run 7 the isolated rack's
+timeouts stopped within about 4 s of the partition, which took 4 s to apply.
+
+### Status
+
+The first `tutti status` on a machine took 3.4 s and later ones 0.8 s: it recorded the class archive before it exited. It now
+records in the background (fc95af4), and loads the JSON library beside the HTTP client. Reports come through one relay per 32
+nodes (41d80b0). A tree along the gossip links would reuse open connections, but is up to ten hops deep, and each level needs
+its own timeout margin.
+
+## Run 7: 30 and 150 nodes, sliced, commit fc95af4
+
+The rehearsal of run 9. The launch script returned before the nodes served, so the first saturation phase failed and was
+repeated after the faults, which therefore ran on tables that were mostly not preloaded. One new defect: when the partition healed, 146 requests got `ReadFailure` or `WriteFailure` from the
+healed rack. Gossip had reconnected before the shards, whose connection attempts were still backing off. A replica that has been
+down now needs a successful probe (2e2a8e2). In run 9 the healed rack counted one such failure.
+
+## Run 8: 30 and 150 nodes, all-to-all
+
+Run 4's load, with the power loss 25 s after it began. No node returned an error, and the rack converged 37 s after its
+restart. The figures for one hot listener and for idle cost at 150 nodes are from this run.
+
+## Run 9: 1,000 nodes, sliced, commit 221f7f0
+
+| Finding | Evidence |
+|---|---|
+| 2.6 million operations/s, and 1.3 million through the loss of 334 nodes | No timeout from a surviving node. These JVMs had run under load for about a minute when measured, and those of run 7 for eight |
+| The slowest restarted node caught up after 52 s, the median after about 30 s | Sampled lag. Near the limit of 60 s; one node was still only vouched for after 47 s |
+| `tutti status` still misses: 2.6 s at first and 3.5 s under load | Every node reported each time, and the answering node held at most 100 sockets, not 1,000. The time probably goes to decoding 1,000 reports and encoding them again, in uncompiled code on a busy core; it was not profiled |
+| `tutti shell` took 10.2 s under load, against 3.5 s in run 3 | The driver connects to all 1,000 nodes. Its machine also ran a recorder, and the rack had just restarted |
+| 33,500 timeouts while the partition was being applied | The isolated rack counted 41,000 timeouts and 2.3 million `Unavailable` in 30 s, as its links failed one by one. Clients saw none of the latter: drivers retried them on the other racks |
+| All generators stalled for about a second, 30 s into the fault run | Their own send delay rose while the nodes' CPU use fell. The cause was not found. 12 generators dropped 100,690 requests unsent |
