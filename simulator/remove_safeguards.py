@@ -8,6 +8,7 @@ working tree is never modified. Prints a Markdown table, and exits with 1 if a r
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -16,6 +17,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 MODULES = ["core", "storage", "cluster", "replication"]
+MAVEN = ["mvn", "-q", "-B", "-pl", "simulator", "-am"]
 FAILURE_LINE = re.compile(r"^FAILED \d+ seeds \[(\d+).*?\]: (.*)$", re.MULTILINE)
 
 
@@ -45,7 +47,7 @@ def apply_edits(safeguard):
 
 
 def build_libraries(directory):
-    build = ["mvn", "-q", "-B", "-pl", "simulator", "-am", "-DskipTests", "package"]
+    build = [*MAVEN, "-DskipTests", "package"]
     subprocess.run([*build, f"-Dtutti.simulatorDirectory={directory}"], cwd=ROOT, stdout=sys.stderr, check=True)
     return directory
 
@@ -73,15 +75,36 @@ def find_first_failure(sources, libraries, arguments):
     return min(failures, default=None)
 
 
+def fails_scenario(sources, scenario):
+    """Returns whether an assertion of the scenario test fails in a copy of the tree that has the edited sources."""
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copytree(ROOT, directory, ignore=shutil.ignore_patterns(".git", "target"), dirs_exist_ok=True)
+        for path, text in sources.items():
+            Path(directory, path.relative_to(ROOT)).write_text(text)
+        command = [*MAVEN, f"-Dtest={scenario}", "-Dsurefire.failIfNoSpecifiedTests=false", "test"]
+        test = subprocess.run(command, cwd=directory, stdout=subprocess.PIPE, text=True, check=False)
+    if test.returncode != 0 and "<<< FAILURE!" not in test.stdout:
+        sys.exit(test.stdout)
+    return test.returncode != 0
+
+
+def describe_catch(safeguard, sources, libraries, arguments):
+    """Returns the last two cells of the safeguard's row, or None if its removal is not caught."""
+    if "scenario" in safeguard:
+        return f"scenario | {safeguard['scenario']}" if fails_scenario(sources, safeguard["scenario"]) else None
+    failure = find_first_failure(sources, libraries, arguments)
+    return f"{failure[0] + 1} | {failure[1]}" if failure else None
+
+
 def main():
     arguments = parse_arguments()
     part_index, part_count = map(int, arguments.part.split("/"))
     safeguards = tomllib.loads((ROOT / "simulator" / "safeguards.toml").read_text())["safeguard"]
-    sources_by_name = {
-        safeguard["name"]: apply_edits(safeguard)
+    removals = [
+        (safeguard, apply_edits(safeguard))
         for safeguard in safeguards[part_index::part_count]
         if not arguments.names or any(name in safeguard["name"] for name in arguments.names)
-    }
+    ]
     if arguments.check:
         return 0
     if "JAVA_HOME" not in os.environ:
@@ -90,11 +113,10 @@ def main():
     with tempfile.TemporaryDirectory() as directory:
         libraries = Path(arguments.libraries).resolve() if arguments.libraries else build_libraries(directory)
         print("| safeguard removed | seeds to catch | failure |\n|---|---|---|")
-        for name, sources in sources_by_name.items():
-            failure = find_first_failure(sources, libraries, arguments)
-            missed_count += failure is None
-            outcome = f"{failure[0] + 1} | {failure[1]}" if failure else f"over {arguments.seed_count} | not caught"
-            print(f"| {name} | {outcome} |", flush=True)
+        for safeguard, sources in removals:
+            outcome = describe_catch(safeguard, sources, libraries, arguments)
+            missed_count += outcome is None
+            print(f"| {safeguard['name']} | {outcome or 'not caught | '} |", flush=True)
     return 1 if missed_count else 0
 
 
