@@ -85,7 +85,7 @@ Six removals still passed 1,500 seeds after that. Each needed a coincidence or a
 | Checksum of log frames; damage taken for a torn tail | Flips mostly hit padding, a log is read only at a start, and a log of 512 KiB forced a flush before the watermark passed a write | Up to 32 flips in the log's non-zero bytes, then a kill; logs of 4 MiB. Flips and a kill alone caught only the first |
 | Atomic import of a partition | Few partitions spanned a page, and only a read at ONE in the right moment saw half of one | Pages of one row; every stored copy is judged as a read |
 | Pinned purging during a transfer | A page timed out after 0.5 s, and no tombstone is purged in under 3 s | Timeouts of 10 s, with an audit whose pages are delayed by 5 to 10 s while the node compacts. A delay that ended like other faults, mostly within a second, caught nothing |
-| Durable seal | A write must reach only one replica, between a pull's barrier and the next tick, while the puller's seal is ahead; a retry or a later write then hides the loss | Late writes on a slow disk with a slow clock still passed 3,000 seeds. `LateWriteTest` does that to thousands of keys, each written once, and catches it; with equal clocks and a third of the keys it did not |
+| Durable seal | A write must reach only one replica, between a pull's barrier and the next tick, while the puller's seal is ahead; a retry or a later write then hides the loss | Late writes on a slow disk with a slow clock still passed 3,000 seeds. `LateWriteTest` does that to thousands of keys, each written once, and catches it; about one in 1,000 of them is lost without the safeguard |
 | Fill of the replicas that stay | The edit left one of them filling, which is enough unless five copies become three | The edit removes every such fill; writes and rounds are withheld from a replica before a ring change |
 
 A client's read tries one quorum and repairs it. The inspection of storage now merges every minimal quorum of every

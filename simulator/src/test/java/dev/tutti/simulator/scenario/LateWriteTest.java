@@ -21,13 +21,16 @@ import org.junit.jupiter.api.Test;
 
 /** Writes that reach one replica just before it seals their stamp, so that the seal overtakes their sync. */
 class LateWriteTest {
-    private static final int KEY_COUNT = 9_000;
-    private static final Duration WRITE_INTERVAL = Duration.ofMillis(20);
+    private static final int KEY_COUNT = 24_000;
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(40);
+    private static final long DISK_LATENCY_NANOS = 150_000_000;
+    /** The puller must have sealed a stamp before the receiver does. */
+    private static final long PULLER_CLOCK_OFFSET_MICROS = 350_000;
 
     private final Scenario scenario = new Scenario(1, 3, 2);
     private final SimulatedNode coordinator = scenario.getNode(0);
     private final SimulatedNode receiver = scenario.getNode(1);
-    private final SimulatedNode other = scenario.getNode(2);
+    private final SimulatedNode puller = scenario.getNode(2);
     private final SimulatedNetwork network = scenario.simulation.getNetwork();
     private final RandomGenerator random = scenario.simulation.createRandom();
     private final ConvergenceSettings settings =
@@ -39,8 +42,8 @@ class LateWriteTest {
                 .mapToObj(scenario::createKey)
                 .filter(this::avoidsCoordinator)
                 .toList();
-        receiver.getProcess().setMaxDiskLatencyNanos(settings.tickInterval().toNanos());
-        other.getMachine().getClock().setOffsetMicros(settings.maxClockOffset().toNanos() / 2_000);
+        receiver.getProcess().setMaxDiskLatencyNanos(DISK_LATENCY_NANOS);
+        puller.getMachine().getClock().setOffsetMicros(PULLER_CLOCK_OFFSET_MICROS);
         network.setDropFilter(this::intercept);
         var client = new Client(scenario.cluster, coordinator, 0);
         for (PartitionKey key : keys) {
@@ -52,7 +55,7 @@ class LateWriteTest {
 
         ReplicaInspector copies = scenario.inspectReplicas();
         assertThat(keys)
-                .anyMatch(key -> !copies.getLiveAtoms(key, other.getNodeId()).isEmpty());
+                .anyMatch(key -> !copies.getLiveAtoms(key, puller.getNodeId()).isEmpty());
         copies.requireIdenticalCopies();
     }
 
