@@ -17,7 +17,7 @@ chosen for rows of 60 bytes. Two more lay behind it: a connection's 8 MiB of out
 | Stop the log while memtables are full | A stall as long as a flush, and seals share the log |
 | Queue large writes at the coordinator; pace the log | Built |
 
-A coordinator starts writes of 2 KiB or more in order, 4 MiB at a time. Waiting ones count toward its limit of bytes in
+A coordinator starts writes of 2 KiB or more in order, up to 4 MiB at a time. Waiting ones count toward its limit of bytes in
 flight, and are refused with `Overloaded` after the request timeout. Smaller writes bypass the queue. The price is that large
 writes to healthy replicas can wait behind ones to silent replicas, until those count as down.
 
@@ -28,7 +28,7 @@ busy, so pausing costs no throughput, and no estimate of the disk's speed is nee
 ## Result
 
 Successful inserts per second at QUORUM, three nodes on busy processors, one run each. The three changes were measured only
-together; `ThrottlingTest` and `LargeWriteQueueTest` hold them separately.
+together; `ThrottlingTest` and `AdmissionQueueTest` hold them separately.
 
 | Case | Before | After |
 |---|---|---|

@@ -36,6 +36,11 @@ Server CPU in µs per statement at QUORUM, three nodes on busy processors, one r
 | 50 records of 40 columns | 2,376 | 606 |
 | A full scan of 200,000 rows | none finished in 1 s | 397,000 |
 
+## A mistake: unbounded pages
+
+The first version let any number of scans hold their listed rows. With a 128 MiB heap, 256 scans of 50 large records ended
+the node with `OutOfMemoryError`. A shard now runs 5 to 16 listings at a time, by its heap, and queues the rest.
+
 ## Not solved: small tables
 
 A full scan still asks all 4,096 ranges, where Cassandra asks a few dozen. One request for all ranges that share a replica

@@ -54,7 +54,7 @@ public record StorageSettings(
                 4 * KIB,
                 8 * MIB,
                 128 * MIB,
-                (int) Math.clamp(memtableBytes / 2, MIB, 32 * MIB),
+                (int) Math.clamp(memtableBytes / 2, 5 * MIB, 32 * MIB),
                 TimeUnit.MICROSECONDS.toNanos(800),
                 256 * MIB,
                 TimeUnit.SECONDS.toNanos(1));

@@ -14,6 +14,7 @@ import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. It admits
@@ -23,6 +24,15 @@ import java.util.concurrent.TimeUnit;
 public final class Coordinator {
     private static final int MAX_FAILED_PER_TASK = 32;
     private static final long FAIL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** Below this size, the limit on requests in flight is the tighter one. */
+    private static final int MIN_QUEUED_WRITE_BYTES = 2 << 10;
+
+    /** Large writes that run at once get this part of the bytes in flight: 4 MiB at most by default. */
+    private static final int STARTED_BYTES_DIVISOR = 16;
+
+    /** One listing may run per this many of those bytes. */
+    private static final int BYTES_PER_LISTING = 256 << 10;
 
     final ShardContext shard;
     final Replica replica;
@@ -41,7 +51,8 @@ public final class Coordinator {
     long inFlightBytes;
 
     private final RequestSettings settings;
-    private final LargeWriteQueue largeWrites;
+    private final AdmissionQueue<WriteAcknowledgement> largeWrites;
+    private final AdmissionQueue<PartitionPage> listings;
 
     public Coordinator(
             ShardContext shard,
@@ -56,7 +67,10 @@ public final class Coordinator {
         timeoutNanos = settings.timeout().toNanos();
         routes = new RouteTable(shard);
         prober = new PeerProber(shard, timeoutNanos);
-        largeWrites = new LargeWriteQueue(shard.loop(), settings.timeout());
+        long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
+        largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
+        listings = new AdmissionQueue<>(
+                shard.loop(), Math.ceilDiv(maxStartedBytes, BYTES_PER_LISTING), settings.timeout());
         stampClock = new StampClock(shard.loop().getClock(), maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
@@ -67,12 +81,15 @@ public final class Coordinator {
 
     void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
         counters.writeCount++;
-        long heldBytes = inFlightBytes + largeWrites.getWaitingBytes();
+        long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
         if (heldBytes >= settings.maxInFlightBytes()) {
             callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
                     + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
-        } else if (LargeWriteQueue.isLarge(mutation)) {
-            largeWrites.add(mutation, callback, queuedCallback -> startWrite(mutation, consistency, queuedCallback));
+        } else if (mutation.rows().length >= MIN_QUEUED_WRITE_BYTES) {
+            largeWrites.add(
+                    mutation.rows().length,
+                    callback,
+                    queuedCallback -> startWrite(mutation, consistency, queuedCallback));
         } else {
             startWrite(mutation, consistency, callback);
         }
@@ -93,6 +110,15 @@ public final class Coordinator {
         counters.readCount++;
         if (admit(callback)) {
             new ReadRequest(this, command, listingRowLimit, consistency, callback).start();
+        }
+    }
+
+    /** Runs a few listings at a time, since each holds a page of rows and reads many ranges. */
+    void admitListing(RequestCallback<PartitionPage> callback, Consumer<RequestCallback<PartitionPage>> starter) {
+        if (listings.getWaitingWeight() < settings.maxInFlightCount()) {
+            listings.add(1, callback, starter);
+        } else {
+            callback.onFailure(new RequestFailure.Overloaded(listings.getWaitingWeight() + " scans are waiting"));
         }
     }
 

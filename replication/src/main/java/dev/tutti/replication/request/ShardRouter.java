@@ -71,7 +71,10 @@ public final class ShardRouter implements DataService {
     @Override
     public void listPartitions(
             ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
-        new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, callback).start();
+        home.admitListing(
+                callback,
+                admitted -> new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, admitted)
+                        .start());
     }
 
     /** The caller has just read the clock, and a wrong one may be corrected before the owning shard checks it. */

@@ -2,21 +2,19 @@ package dev.tutti.replication.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.core.data.Mutation;
-import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class LargeWriteQueueTest {
+class AdmissionQueueTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final Mutation MUTATION = new Mutation(PartitionKey.of(1, new byte[1]), new byte[3 << 20]);
+    private static final int WEIGHT = 3;
 
     private final Simulation simulation = new Simulation(1);
-    private final LargeWriteQueue queue = new LargeWriteQueue(
-            simulation.addMachine("127.0.11.1").startProcess().getLoop(0), TIMEOUT);
+    private final AdmissionQueue<WriteAcknowledgement> queue = new AdmissionQueue<>(
+            simulation.addMachine("127.0.11.1").startProcess().getLoop(0), WEIGHT + 1, TIMEOUT);
     private final List<RequestCallback<WriteAcknowledgement>> startedWrites = new ArrayList<>();
     private final List<Object> outcomes = new ArrayList<>();
 
@@ -24,7 +22,7 @@ class LargeWriteQueueTest {
     void startsWaitingWriteWhenEarlierOneEnds() {
         addWrites(4);
         assertThat(startedWrites).hasSize(2);
-        assertThat(queue.getWaitingBytes()).isEqualTo(2L * MUTATION.rows().length);
+        assertThat(queue.getWaitingWeight()).isEqualTo(2L * WEIGHT);
 
         startedWrites.getFirst().onSuccess(WriteAcknowledgement.DURABLE);
         simulation.runFor(Duration.ofMillis(100));
@@ -45,7 +43,7 @@ class LargeWriteQueueTest {
         assertThat(outcomes)
                 .hasExactlyElementsOfTypes(
                         RequestFailure.Failed.class, RequestFailure.Overloaded.class, RequestFailure.Overloaded.class);
-        assertThat(queue.getWaitingBytes()).isZero();
+        assertThat(queue.getWaitingWeight()).isZero();
     }
 
     private void addWrites(int writeCount) {
@@ -61,7 +59,7 @@ class LargeWriteQueueTest {
             }
         };
         for (int index = 0; index < writeCount; index++) {
-            queue.add(MUTATION, callback, startedWrites::add);
+            queue.add(WEIGHT, callback, startedWrites::add);
         }
     }
 }

@@ -1,0 +1,87 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.core.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Starts expensive requests in order, while the weight of the running ones is below a limit. A burst of them then waits
+ * instead of exhausting memory or a replica's backlog. Confined to the shard's event loop.
+ *
+ * @param <T> the result of a request
+ */
+final class AdmissionQueue<T> {
+    private final EventLoop loop;
+    private final long maxStartedWeight;
+    private final long timeoutNanos;
+    private final Queue<Entry> waitingEntries = new ArrayDeque<>();
+    private long waitingWeight;
+    private long startedWeight;
+
+    /** @param timeout a request that has waited longer is refused */
+    AdmissionQueue(EventLoop loop, long maxStartedWeight, Duration timeout) {
+        this.loop = loop;
+        this.maxStartedWeight = maxStartedWeight;
+        timeoutNanos = timeout.toNanos();
+    }
+
+    /** The caller bounds the queue by this. */
+    long getWaitingWeight() {
+        return waitingWeight;
+    }
+
+    /** @param starter starts the request, which must report its outcome to the callback that starter receives */
+    void add(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+        waitingEntries.add(new Entry(weight, callback, starter));
+        waitingWeight += weight;
+        startRequests();
+    }
+
+    private void startRequests() {
+        while (!waitingEntries.isEmpty() && startedWeight < maxStartedWeight) {
+            Entry entry = waitingEntries.remove();
+            waitingWeight -= entry.weight;
+            if (loop.getClock().getMonotonicNanos() - entry.arrivalNanos > timeoutNanos) {
+                entry.callback.onFailure(
+                        new RequestFailure.Overloaded("the request waited for earlier ones until its timeout"));
+            } else {
+                startedWeight += entry.weight;
+                entry.starter.accept(entry);
+            }
+        }
+    }
+
+    private final class Entry implements RequestCallback<T> {
+        private final long arrivalNanos = loop.getClock().getMonotonicNanos();
+        private final int weight;
+        private final RequestCallback<T> callback;
+        private final Consumer<RequestCallback<T>> starter;
+
+        Entry(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+            this.weight = weight;
+            this.callback = callback;
+            this.starter = starter;
+        }
+
+        @Override
+        public void onSuccess(T result) {
+            release();
+            callback.onSuccess(result);
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            release();
+            callback.onFailure(failure);
+        }
+
+        private void release() {
+            startedWeight -= weight;
+            if (!waitingEntries.isEmpty()) {
+                loop.execute(AdmissionQueue.this::startRequests);
+            }
+        }
+    }
+}
