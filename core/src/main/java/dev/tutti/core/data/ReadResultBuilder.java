@@ -89,6 +89,10 @@ public final class ReadResultBuilder {
         return true;
     }
 
+    public int getBufferBytes() {
+        return output.array().length;
+    }
+
     public int getLiveRowCount() {
         return liveRowCount;
     }

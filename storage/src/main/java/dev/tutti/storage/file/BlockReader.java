@@ -116,6 +116,10 @@ final class BlockReader {
         BlockCodec.decode(stored.array(), start, index.getBlockLength(entry), file.getId(), offset, target);
     }
 
+    int getBufferBytes() {
+        return content.array().length + stored.array().length;
+    }
+
     long getBlockCount() {
         return blockCount;
     }

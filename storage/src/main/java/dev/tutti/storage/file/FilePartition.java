@@ -55,6 +55,10 @@ public final class FilePartition implements RowChunks {
             return new FileScan(source, selection, reader, true);
         }
 
+        public int getBufferBytes() {
+            return reader.getBufferBytes();
+        }
+
         /** Returns the number of data blocks read so far. */
         public long getBlockCount() {
             return reader.getBlockCount();

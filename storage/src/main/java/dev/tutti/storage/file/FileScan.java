@@ -16,6 +16,9 @@ public final class FileScan implements PartitionIterator {
     /** Read-ahead doubles up to this, so that a short scan reads little. */
     private static final int MAX_READ_AHEAD_BLOCK_COUNT = 32;
 
+    /** Bounds the buffer of each of a compaction's inputs when rows are large. */
+    private static final int MAX_READ_AHEAD_BYTES = 128 << 10;
+
     private final LiveFile source;
     private final KeySelection selection;
     private final BlockReader reader;
@@ -139,6 +142,10 @@ public final class FileScan implements PartitionIterator {
         readAheadBlockCount = Math.min(MAX_READ_AHEAD_BLOCK_COUNT, 2 * readAheadBlockCount);
         int next = entry + 1;
         while (next < limit
+                && segmentIndex.getBlockOffset(next)
+                                + segmentIndex.getBlockLength(next)
+                                - segmentIndex.getBlockOffset(entry)
+                        <= MAX_READ_AHEAD_BYTES
                 && !source.isDamaged(segmentIndex.getBlockOffset(next))
                 && segmentIndex.findSelected(next, segmentLowerBound, selection) == next) {
             next++;

@@ -77,6 +77,15 @@ final class PartitionReader {
         return takenBlockCount - previousCount;
     }
 
+    /** Returns the memory that this reader keeps for blocks and for its result. */
+    long getBufferBytes() {
+        long bufferBytes = builder.getBufferBytes();
+        for (int index = 0; index < openers.size(); index++) {
+            bufferBytes += openers.get(index).getBufferBytes();
+        }
+        return bufferBytes;
+    }
+
     private void openFiles(PartitionKey key, List<LiveFile> files) {
         for (int index = 0; index < files.size(); index++) {
             if (openers.size() == filePartitions.size()) {

@@ -32,6 +32,7 @@ import java.util.function.Function;
 public final class ReadService {
     private static final int MAX_PENDING_DISK_READ_COUNT = 1024;
     private static final int MAX_IDLE_READER_COUNT = 64;
+    private static final int MAX_IDLE_READER_BYTES = 96 << 10;
 
     /** The part of the partition cache's budget that holds blocks of large partitions. */
     private static final double BLOCK_CACHE_SHARE = 1.0 / 16;
@@ -170,7 +171,8 @@ public final class ReadService {
                         fillCache(reader, command.key());
                     }
                     blockCount += reader.takeBlockCount();
-                    if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT) {
+                    if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT
+                            && reader.getBufferBytes() <= MAX_IDLE_READER_BYTES) {
                         idleDiskReaders.push(reader);
                     }
                 },
