@@ -63,6 +63,6 @@ when the six decommissions were sent at the same moment, and 1.18 times when the
 commands need to start. The likely cause is that each one plans again and abandons some fills, in a move of only 16 s.
 
 The ring test at 1,000 operations/s and 40,000 listeners failed on ten processors that other jobs had loaded to five times
-their capacity. It gave no wrong answer, but 675 errors other than closed connections, in stalls of several seconds when
+their capacity. It gave no wrong answer, but 674 errors other than closed connections, in stalls of several seconds when
 moves began. Doubling or halving a cluster gives half of the ranges two new replicas, so their quorums wait for a new one
 to start its fill, for at most 1.5 s. `tutti demo` also failed there, with timeouts.
