@@ -65,4 +65,9 @@ commands need to start. The likely cause is that each one plans again and abando
 The ring test at 1,000 operations/s and 40,000 listeners failed on ten processors that other jobs had loaded to five times
 their capacity. It gave no wrong answer, but 674 errors other than closed connections, in stalls of several seconds when
 moves began. Doubling or halving a cluster gives half of the ranges two new replicas, so their quorums wait for a new one
-to start its fill, for at most 1.5 s. `tutti demo` also failed there, with timeouts.
+to start its fill, for at most 1.5 s. `tutti demo` also failed there, with timeouts; it passes on two idle processors.
+
+At its usual 200 operations/s the test passes on eight shared processors, and fails on two idle ones with 461 errors, again
+without a wrong answer. Both were saturated: shards took up to 1.0 of them during moves, control loops 0.7 as a change
+began, and starting JVMs 0.6. The guess was that this work follows the 4,096 ranges. With 256 ranges, as an experiment, 90
+errors remained, so much of it is probably cold code in twelve JVMs at once. The test is unchanged, and this is open.

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+/** A column's role in its table. */
 public enum ColumnKind {
     PARTITION_KEY,
     CLUSTERING,
