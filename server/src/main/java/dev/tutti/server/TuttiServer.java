@@ -45,10 +45,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
-    /** A node warms up if, as a replica, it gets this many operations within the period. Below that, it keeps up cold. */
-    private static final long BUSY_OPERATION_COUNT = 200;
-
-    private static final Duration TRAFFIC_CHECK_PERIOD = Duration.ofSeconds(1);
+    private static final Duration TRAFFIC_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration TRAFFIC_SAMPLE_PERIOD = Duration.ofMillis(500);
 
     /**
      * Closing a connection fails the requests that are on their way. Drivers react to the announcement within about a
@@ -239,15 +237,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 stopSignal.reportFailure(failure);
             }
         });
-        long trafficStartNanos = System.nanoTime();
-        boolean needsWarmUp = WarmUp.isEnabled(configuration) && isClusterBusy(services.dataNode());
         // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
-        if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && needsWarmUp) {
-            double operationsPerSecond =
-                    countReplicaOperations(services.dataNode()) * 1e9 / (System.nanoTime() - trafficStartNanos);
+        if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && WarmUp.isEnabled(configuration)) {
             var _ = WarmUp.run(
                     configuration,
-                    operationsPerSecond,
+                    measureReplicaLoad(services.dataNode()),
                     dataDirectory.getPath().resolve("warm-up"),
                     () -> stopSignal.isRaised() || state != NodeState.STARTING);
         }
@@ -263,18 +257,23 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    private boolean isClusterBusy(DataNode dataNode) {
+    /** Returns the replica operations per second. Peers send none until they have learned that this node is back. */
+    private double measureReplicaLoad(DataNode dataNode) {
         ClusterMetadata metadata = dataNode.getCluster().getMetadata();
-        return metadata.getNodes().size() > 1
-                && !metadata.getTables().isEmpty()
-                && stopSignal.waitUntil(
-                        TRAFFIC_CHECK_PERIOD, () -> countReplicaOperations(dataNode) >= BUSY_OPERATION_COUNT);
+        if (metadata.getNodes().size() == 1
+                || metadata.getTables().isEmpty()
+                || !stopSignal.waitUntil(TRAFFIC_TIMEOUT, () -> countReplicaOperations(dataNode) > 0)) {
+            return 0;
+        }
+        long initialCount = countReplicaOperations(dataNode);
+        var _ = stopSignal.sleep(TRAFFIC_SAMPLE_PERIOD);
+        return (countReplicaOperations(dataNode) - initialCount) * 1e3 / TRAFFIC_SAMPLE_PERIOD.toMillis();
     }
 
     private static long countReplicaOperations(DataNode dataNode) {
         return dataNode
                 .getStatus()
-                .completeOnTimeout(List.of(), TRAFFIC_CHECK_PERIOD.toNanos(), TimeUnit.NANOSECONDS)
+                .completeOnTimeout(List.of(), TRAFFIC_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
                 .join()
                 .stream()
                 .mapToLong(

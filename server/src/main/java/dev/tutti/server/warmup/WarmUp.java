@@ -28,6 +28,9 @@ public final class WarmUp {
     /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
     private static final long MIN_REQUEST_COUNT = 50_000;
 
+    /** Below this rate of replica operations, a node keeps up cold. */
+    private static final double MIN_OPERATIONS_PER_SECOND = 200;
+
     /** The rate of replica operations from which a warm-up may take all of its timeout. */
     private static final double FULL_LOAD_OPERATIONS_PER_SECOND = 20_000;
 
@@ -53,6 +56,9 @@ public final class WarmUp {
             double operationsPerSecond,
             Path scratchDirectory,
             BooleanSupplier isCancelled) {
+        if (operationsPerSecond < MIN_OPERATIONS_PER_SECOND) {
+            return 0;
+        }
         long startNanos = System.nanoTime();
         long timeoutNanos = (long) (configuration.node().warmUpTimeoutNanos()
                 * Math.clamp(operationsPerSecond / FULL_LOAD_OPERATIONS_PER_SECOND, MIN_TIMEOUT_SHARE, 1));
