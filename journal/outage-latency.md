@@ -38,3 +38,37 @@ the loop's wait in the run queue was negligible. Nice 19 starved catch-up on bus
 A JVM with a 4 GiB heap keeps its sockets open for about 280 ms after SIGKILL, while the kernel frees its memory. Reads
 are hedged around it within milliseconds. Thousands of writes wait for its third acknowledgement, and failing them all in
 one task stalled the loop, so they are failed 32 at a time.
+
+## Reads that repaired too much
+
+The largest remaining cost was [read repair on hot partitions](read-repair.md). With it fixed, two surviving one-shard nodes
+saturate at about 200,000 operations/s instead of 110,000. Other collectors, huge pages and more shards
+[did not help](heap.md).
+
+A slow replica was avoided for a fixed 20 ms and then read again, so by arithmetic 7% of reads waited for a hedge for as
+long as it stayed slow. The avoidance now doubles, up to 500 ms. Attempts moved from a hash table to a ring, and the
+fence check skips its lookup when the epochs are equal; each was about 3% of the loop's profile. These three were not
+measured apart.
+
+## What is left
+
+Commit 3a6b04b on a quiet machine, a 20 s outage, write p99 of 5-second windows:
+
+| Operations/s | Healthy | Kill | Rest of the outage | Restart until the port opens | After |
+|---|---|---|---|---|---|
+| 60,000 | 3.1 | 11 | 2.8 to 3.3 | 3.4, 7.3, 6.7, 2.9, 3.2 | 1.9 to 3.8 |
+| 90,000 | 5.2 | 17 | 4.2 to 5.4 | 4.6, 12.5, 6.8, 4.4, 3.0 | 2.5 to 6.1 |
+| 125,000 | 3.5 | 58 | 5.7 to 14 | 5.7, over 1% failed, 40, 6.1, 9.3 | 2.6 to 5.3 |
+
+Steady phases are close to the limit at 90,000 and under it at 60,000. Two events break it even at 60,000: the kill, and
+the ten seconds in which the survivors serve the catch-up. Reads and writes suffer alike, which points to the loop and
+not to the disk. Both are the first time that the survivors run that code, so my guess is class loading, lambda linking
+and interpretation on the loop. It is unconfirmed. The next thing to try is a second outage in the same run, and if that
+one is clean, a rehearsal of a kill and a catch-up on the warm-up's scratch cluster at every start.
+
+A `min_sync_interval` of 400 µs instead of 800 lowered the healthy write p99 at 90,000 to 2.2 ms, but another run with the
+default had 2.6, and the bad windows stayed.
+
+These runs also found that three of six restarts skipped the warm-up. The node judged the load in its first second, before
+its peers had learned that it was back. It now measures after catching up. The default `warm_up_timeout` rose from 8 to
+25 s, scaled by the load: at peak the compiler went idle after about 12 s.
