@@ -1,0 +1,73 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.TestMutations.createInsert;
+import static dev.tutti.storage.TestMutations.createKey;
+import static dev.tutti.storage.TestMutations.createRowKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowSlice;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Reads load only the blocks that hold their rows. */
+class BlockAccessTest {
+    private static final int LARGE_VALUE_BYTES = 10_000;
+
+    private final EngineFixture fixture = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+    private final List<PartitionKey> keys =
+            IntStream.range(0, 100).mapToObj(TestMutations::createKey).sorted().toList();
+
+    @Test
+    void readsOneBlockForRowAtEndOfItsBlock() {
+        PartitionKey key = createKey(0);
+        fixture.writeFile(IntStream.range(0, 20)
+                .mapToObj(row -> createInsert(key, row, 1, createLargeValue()))
+                .toList());
+
+        fixture.await(fixture.startRead(new ReadCommand(key, List.of(RowSlice.ofRow(createRowKey(7))), false, 10, 0)));
+
+        assertThat(fixture.engine.getStatistics().readBlockCount()).isEqualTo(1);
+    }
+
+    @Test
+    void keepsLargeRowOutOfBlockOfPrecedingPartition() throws StorageException {
+        fixture.writeFile(
+                List.of(createInsert(keys.getFirst(), 0, 1), createInsert(keys.getLast(), 0, 1, createLargeValue())));
+
+        try (PartitionScanner scanner = fixture.engine.openScanner(
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+            assertThat(scanner.nextPartition()).isTrue();
+
+            assertThat(scanner.getReadBytes()).isLessThan(LARGE_VALUE_BYTES);
+        }
+    }
+
+    @Test
+    void skipsRestOfWidePartitionThroughIndex() throws StorageException {
+        int rowCount = 100;
+        fixture.writeFile(IntStream.rangeClosed(0, rowCount)
+                .mapToObj(row ->
+                        createInsert(row < rowCount ? keys.getFirst() : keys.getLast(), row, 1, createLargeValue()))
+                .toList());
+
+        try (PartitionScanner scanner = fixture.engine.openScanner(
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+            assertThat(scanner.nextPartition()).isTrue();
+            assertThat(scanner.nextPartition()).isTrue();
+
+            assertThat(scanner.getPartitionKey()).isEqualTo(keys.getLast());
+            assertThat(scanner.getReadBytes()).isLessThan(rowCount / 5 * LARGE_VALUE_BYTES);
+        }
+    }
+
+    /** Returns a value that does not compress. */
+    private static byte[] createLargeValue() {
+        var value = new byte[LARGE_VALUE_BYTES];
+        new SplittableRandom(0).nextBytes(value);
+        return value;
+    }
+}
