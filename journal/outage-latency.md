@@ -62,9 +62,12 @@ Commit 3a6b04b on a quiet machine, a 20 s outage, write p99 of 5-second windows:
 
 Steady phases are close to the limit at 90,000 and under it at 60,000. Two events break it even at 60,000: the kill, and
 the ten seconds in which the survivors serve the catch-up. Reads and writes suffer alike, which points to the loop and
-not to the disk. Both are the first time that the survivors run that code, so my guess is class loading, lambda linking
-and interpretation on the loop. It is unconfirmed. The next thing to try is a second outage in the same run, and if that
-one is clean, a rehearsal of a kill and a catch-up on the warm-up's scratch cluster at every start.
+not to the disk. Both are the first time that the survivors run that code, so I guessed class loading and lambda linking on
+the loop. A class-loading log of one survivor shows 21 classes on its loop in the first half second after the kill, and 28
+as the catch-up begins, in bursts of 3 to 33 ms on a busy machine. That can explain the kill, but not ten seconds of
+catch-up, for which interpreted code and the scans on the second CPU remain the suspects. The next thing to try is a second
+outage in the same run and, if that one is clean, a rehearsal of a kill and a catch-up on the warm-up's scratch cluster at
+every start.
 
 A `min_sync_interval` of 400 µs instead of 800 lowered the healthy write p99 at 90,000 to 2.2 ms, but another run with the
 default had 2.6, and the bad windows stayed.
