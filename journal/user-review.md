@@ -70,4 +70,7 @@ to start its fill, for at most 1.5 s. `tutti demo` also failed there, with timeo
 At its usual 200 operations/s the test passes on eight shared processors, and fails on two idle ones with 461 errors, again
 without a wrong answer. Both were saturated: shards took up to 1.0 of them during moves, control loops 0.7 as a change
 began, and starting JVMs 0.6. The guess was that this work follows the 4,096 ranges. With 256 ranges, as an experiment, 90
-errors remained, so much of it is probably cold code in twelve JVMs at once. The test is unchanged, and this is open.
+errors remained, so much of it is probably cold code in twelve JVMs at once. On four processors 2 writes timed out. Every node
+plans the same change at the same moment, which takes 0.28 to 0.40 s in a cold JVM, half of it in `BandBalancer`. A loop in
+place of the stream in `PlacementRefiner.countMoves` gave the same plan in 0.23 to 0.24 s; it is not applied. The test is
+unchanged, and this is open.
