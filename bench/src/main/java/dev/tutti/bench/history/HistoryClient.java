@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
+import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.client.Failures;
@@ -162,13 +163,13 @@ final class HistoryClient {
                 failure == null ? rows : List.of()));
     }
 
-    /** Returns the replicas of {@code key} in the driver's token map, or nothing without token-aware routing. */
+    /** Returns the replicas of {@code key} that this session may contact, or nothing without token-aware routing. */
     List<Node> findReplicas(String keyspace, long key) {
         var routingKey = Objects.requireNonNull(selectPartition.bind(key).getRoutingKey());
-        return session.getMetadata()
-                .getTokenMap()
-                .map(map -> List.copyOf(map.getReplicas(keyspace, routingKey)))
-                .orElse(List.of());
+        return session.getMetadata().getTokenMap().stream()
+                .flatMap(map -> map.getReplicas(keyspace, routingKey).stream())
+                .filter(replica -> replica.getDistance() != NodeDistance.IGNORED)
+                .toList();
     }
 
     private static Event.Outcome classifyOutcome(@Nullable Throwable failure) {
