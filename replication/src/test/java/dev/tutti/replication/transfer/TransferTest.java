@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transfers between two real storage engines on a simulated network. */
 class TransferTest {
@@ -58,6 +60,21 @@ class TransferTest {
 
         assertThat(hashRows(receiver)).hasSize(2_000).isEqualTo(hashRows(sender));
         assertThat(receiver.storage().getStatistics().writeCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100, 3_000})
+    void sendsAtMostTwiceTheDifferenceAndTwoBytesPerComparedRow(int missingCount) {
+        int rowCount = 10_000;
+        writePartitions(sender, rowCount, _ -> true);
+        writePartitions(receiver, rowCount, index -> index >= missingCount);
+
+        simulation.await(pull(ALL_ATOMS, () -> {}));
+
+        long digestBytes =
+                sender.counters().getSentDigestBytes() + receiver.counters().getSentDigestBytes();
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(missingCount);
+        assertThat(digestBytes).isLessThan((long) missingCount * VALUE_BYTES + 2L * rowCount);
     }
 
     @Test
