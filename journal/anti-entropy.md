@@ -85,3 +85,30 @@ it needs a quiet machine, since its price is paid in p99.
 
 The same run made `tutti status` warn of a damaged disk: the audit counted every row that it received, writes in flight
 included. It now counts only partitions that have no atom above the watermark on either side.
+
+## Scanning the backlog once, and short tasks on the loop
+
+A profile of a survivor during a catch-up at 90,000 operations/s, on a busy host, and what was done about each item. The
+later profile is of a catch-up at 70,000/s. The changes were measured together, but each has its own frames in the profile.
+
+| Finding | Change | Afterwards |
+|---|---|---|
+| The returning node waited a fixed 3 s for its peers, which a cold JVM always exceeded. It then pulled most ranges from both peers, and the survivors scanned them between themselves: 2.1 s of background CPU | It waits while they make progress, judged by their reported complete stamps. A served pull was the wrong signal, since it does not mean that the peer is complete yet | 0.9 s; 20 million rows scan 1.4 GB, their own size |
+| A round held the loop for 1.8 ms on each side, and a tick for over 2 ms: cache misses over 4,096 ranges | Rounds, sweeps and saves take 512 ranges per task (abe94da, 22d92d7) | About 0.2 ms per slice of a sweep, as a mean from the profile |
+| Looking up a range's readiness was 3% of the loop, all cache misses | A bit set of settled ranges | Under 0.5% |
+| A repair of 128 KiB became a file, which evicts its ranges from a serving replica's cache | Serving replicas use the log up to 2 MiB | Not measured |
+| Memtable scans loaded every slot's reference through the collector's barrier | They test the stamp first | 371 ms to 61 ms, with the first change |
+| Read repairs of hot partitions were 9% of the loop | See [read-repair.md](read-repair.md) | 32 repairs in a catch-up |
+
+Starting a pull of 512 ranges still takes about 1 ms, some 25 times per catch-up, because that code is cold. The publication
+of durable stamps and the status are still single passes, over the replicas only. No maximum task length was measured.
+
+Two more limits were in the scheduler and in compaction; see [background-scheduler.md](background-scheduler.md). What
+remains per row is 0.37 µs at the receiver, over half of it LZ4. Copying compressed blocks would remove most of that, but
+needs a source file that requires no merge and no filter, and was not tried.
+
+## Reading behind tombstones
+
+The first 50 live rows behind 100,000 deleted ones took 74 ms at the median: 25 quorum reads, since a read ended after 4,096
+examined rows. Tombstones that every replica has are omitted from the answer and cost no memory, so they now have their
+own limit of 131,072. The median is 13 ms.
