@@ -50,7 +50,7 @@ A second reading, by a model that had not written the test, went through every s
 
 | Exclusion | Finding |
 |---|---|
-| Cassandra answers with an internal error | The same outcome stood for "no node answered", so a run against a dead Cassandra skipped everything and passed. A run now fails above 2% skips; the rate is about 0.1% |
+| Cassandra answers with an internal error | The same outcome stood for "no node answered", so a run against a dead Cassandra skipped everything and passed. A run now fails above 2% skips; the rate is 0.1% to 0.2% |
 | Validity differs with an empty `IN`, or with an empty key beside contradictory bounds | Such a statement selects nothing, so the stores cannot diverge. Documented |
 | Bound collections are sorted with Tutti's own code first | Literals are not, so a wrong order would still differ from Cassandra's |
 | The generator's five avoided cases | Each is narrow and has a row in `docs/cql.md` |
@@ -62,3 +62,4 @@ in one memtable, with at most one partition per range. The second is closed by s
 |---|---|---|
 | 16 ranges, 16 KiB memtables, 256-byte blocks, an 8 KiB cache | 9000 to 9149 | 0 |
 | Defaults; 30,089 statements, 32 skipped | 9200 to 9259 | 0 |
+| As the first, with 64-byte blocks, after large rows got their own; 30,049 statements, 72 skipped | 9400 to 9459 | 0 |
