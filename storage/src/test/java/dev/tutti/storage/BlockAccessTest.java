@@ -60,7 +60,7 @@ class BlockAccessTest {
             assertThat(scanner.nextPartition()).isTrue();
 
             assertThat(scanner.getPartitionKey()).isEqualTo(keys.getLast());
-            assertThat(scanner.getReadBytes()).isLessThan(rowCount / 5 * LARGE_VALUE_BYTES);
+            assertThat(scanner.getReadBytes()).isLessThan(rowCount / 5L * LARGE_VALUE_BYTES);
         }
     }
 
