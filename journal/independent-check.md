@@ -19,10 +19,15 @@ check was run by an operator who read the mission and `docs/`, but not the serve
 | A write to one partition is atomic | Guarantees | `PARTIAL_WRITE` |
 | An empty or rolled-back disk is rebuilt before it answers | Guarantees | The same checks, and the node's log |
 | A wrong clock costs time or a refusal | Guarantees | The same checks |
+| A wrong clock expires nothing | Guarantees | From run 4: `zolt` with a TTL of 30 minutes, and clocks wrong by an hour |
+| Once a QUORUM read has shown a write, later ones show all of it | Guarantees | From run 4: `NON_MONOTONIC_READ` in every cell of that write |
+| LIMIT, paging, reversed reads and scans are right when replicas differ | Guarantees, CQL | From run 4: all checks, for each partition that they cover |
+| Elements of collections resolve like cells | Guarantees | From run 4: a map element must equal the cell written with it |
+| A full disk or overload costs a refusal only | Guarantees, runbook | From run 4: `REFUSED_WRITE_VISIBLE` and the other checks |
 | Any node accepts any request with a rack down | Mission | Error counts per window |
 | Moves finish and copies converge once faults end | Guarantees | `tutti status`, `tutti verify` |
 
-## Method
+## Method of runs 1 to 3
 
 Six two-core virtual machines in three racks, a seventh that joins, and two client machines, on a tunnelled network. Each
 client runs checked `zolt` load at 3,000 operations/s and two `tutti bench record` processes at 700. The `intact` history
@@ -100,3 +105,73 @@ disk was rolled back, so these runs did not test two rebuilds at once.
 
 Open: when the warm-up's scratch cluster closed, a convergence tick once ran after its storage had stopped
 (`Sealer.raiseTo`, "the storage engine has stopped"). It cost a warning with a stack trace, and the node started normally.
+
+## Runs 4 and 5: commits 663a733 and aa19b75
+
+Reads of partitions under writes, scans, load shedding, transfers, placement and the internode protocol had changed
+since run 3. The recorder neither paged, scanned nor reversed, and the load was far below capacity, so both were
+extended first. Run 5 repeats run 4 after a change to the warm-up.
+
+Six virtual machines of four or six cores (two or three shards) in three racks, two that join, and two eight-core
+clients, on a tunnelled network. Before the first fault the saturated cluster served 32,000 operations/s in run 4 and
+43,000 in run 5. Each client runs these loads, all with a 30 s grace period:
+
+| Load | Operations/s | Purpose |
+|---|---|---|
+| `intact`, `whole` | 1,500 each | As before: both clients write the same cells, and the six outages are judged |
+| `hot` | 4,000 | One recorder per keyspace, so no clock uncertainty; a sixth of the requests go to one partition. The second client uses only QUORUM, and its replication factor changes |
+| `burst` | 40,000 offered for 12 s | All through one coordinator, to make it shed load |
+| `zolt` | Saturation, 192 in flight | A tenth of the reads on one playlist; partitions of up to 1,000 rows; TTLs |
+
+| Seconds | Fault |
+|---|---|
+| 42-45, 65-102 | A node, then rack 1, loses power |
+| 120-132 | All disks are capped at 300 operations/s, and all nodes lose power |
+| 165-242 | The three partitions and the pause of the earlier runs |
+| 245, 470 | A keyspace's replication factor goes from 3 to 5, and back |
+| 247-274 | Rack 3's clocks are wrong by +1 hour and -5 minutes; then one of rack 2 by -1 hour |
+| 276-296 | Rack 2's packets are delayed, lost, duplicated and reordered, while a disk of rack 1 is full |
+| 300 | `burst` |
+| 330, 385 | A node starts with an empty disk; another with a copy of its disk from second 36 |
+| 430-447 | Two nodes join, and another loses power |
+| 480 | The first seed is decommissioned |
+| 515-530 | A machine is destroyed, and removed with `tutti remove-node` |
+
+An event is a request, or one partition of a scan. The counts are those of run 5.
+
+| Load | Events | Succeeded | Acknowledged writes | Wrong answers, run 4 | Wrong answers, run 5 |
+|---|---|---|---|---|---|
+| `intact` | 1,238,305 | 976,102 | 346,361 | 0 | 0 |
+| `whole` | 2,707,569 | 2,371,439 | 742,129 | 0 | 0 |
+| `hot` | 6,787,279 | 6,098,006 | 2,031,132 | 0 | 0 |
+| `burst` | 764,853 | 739,700 | 363,094 | 0, without final reads at ALL | 0 |
+| `zolt` | | about 13,000,000 | | 0 | 0 |
+
+No promise in the table above was broken. In run 5 `tutti verify` found 833,308 rows identical, `burst` got 24,885
+`Overloaded` errors, and the isolated client succeeded in 3,132 events at ONE and none at another level. No node logged
+an error; the destroyed machine's log was lost with it. Outages were judged from at most 0.6 s after their step ended.
+
+The verdict on `burst` in run 4 was FAILED, through a fault of the recorder: with `--only-hosts` it sent final reads
+through replicas to which it had no connection. It now skips those.
+
+| Finding | Evidence |
+|---|---|
+| A restart under load takes 16 to 23 s | After all nodes had lost power, QUORUM reads got `ReadFailure` for up to 10 s after the first port reopened |
+| A destroyed machine fails few requests, but for long | About 380 of 120,000 QUORUM requests got `DriverTimeout`, over 30 s |
+| The Java driver can see one token on two nodes during ring changes | It logs `Multiple entries with same key` and keeps its previous token map. Seen once or twice per session; in run 4, just after the replication factor went from 5 to 3 |
+| `tutti status` counts rows with an unexpired TTL as tombstones | 197,000 per rack remained after the load. Two such rows on an idle cluster show as 2, while real tombstones fall to 0 |
+
+Not covered: failed syncs, corrupt blocks, expiry itself, TRUNCATE, snapshots, TLS, and data larger than memory.
+
+## Review of changed tests
+
+The tests and simulator checkers that changed between e818fc1 and 461e261 were read for relaxations. No seed count,
+timeout or safety assertion of a fault test was reduced, and the simulator gained faults and checks. Four checks accept
+more than they did, each after a change of design:
+
+| Check | Change | Why it stands |
+|---|---|---|
+| The simulator's `Supervisor` | Also restarts a removed node whose known peers have all left | No address could tell that node of its removal, and [the cluster](../docs/cluster.md) documents the restart. Only `no progress` is affected |
+| `PacedSchedulerTest` | Allows 1.5 times the minimum share, where it allowed 1.05 | The controller now tries a higher share to measure its own effect |
+| `ConfigurationTest` | The heap bound omits the index cache | It now takes its memory from the partition cache, which the test asserts is larger |
+| Storage's `ModelRun` | A listing may omit a partition that holds only purgeable data | It is now compared with the model, rows included, where it was compared with the engine's own scan |
