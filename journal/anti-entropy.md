@@ -112,3 +112,17 @@ needs a source file that requires no merge and no filter, and was not tried.
 The first 50 live rows behind 100,000 deleted ones took 74 ms at the median: 25 quorum reads, since a read ended after 4,096
 examined rows. Tombstones that every replica has are omitted from the answer and cost no memory, so they now have their
 own limit of 131,072. The median is 13 ms.
+
+## Open: errors while a node joins
+
+`tutti bench fill` fails requests for 5 to 10 s. The warm-up is sized by the node's load as a replica, but a joining node gets
+ranges only once it serves, so it opens its client port cold and takes its share of the clients at once. At 40,000
+operations/s on a busy host:
+
+| Variant | Failed requests |
+|---|---|
+| As built, two runs | 2,600 and 27,000, all `Overloaded` |
+| Waiting 5 s for traffic, which cannot come | 4,400, mostly `ReadFailure` and `WriteFailure`; why these was not examined |
+| A full warm-up whenever a node joins a cluster that has tables | None, in one run; p99 still reached 370 ms, and the join took 33 s instead of 17 |
+
+The last variant was not adopted yet: it delays every join, and was found after the fault tests had run.
