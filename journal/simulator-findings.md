@@ -15,7 +15,7 @@ several faults in the right order, which tests on real processes reach too rarel
 | Blocking tasks | Real threads under a scheduler; or atomic tasks | Atomic, with power loss at any disk operation inside one. Races between threads are left to other tests |
 | The audit | On, or off | Off unless an operator action starts it, because it would hide a faulty round |
 
-A seed runs about 35,000 events in about 0.25 s of CPU. The profile is flat; CBOR is the largest part, at a quarter.
+A seed runs about 54,000 events. The profile is flat: CBOR is the largest part, at a fifth, so it was not tuned.
 With a growing young generation a sixth of the CPU time went to page faults, so `bin/simulate` fixes its size.
 
 ## Bugs found
