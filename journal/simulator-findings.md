@@ -36,6 +36,7 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | A shard that finds a rollback starts its history anew, numbered above the lost starts; see below |
 | `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | The seed has the joiner confirm that it still waits, and proposes the join only if no node admitted since then has departed. Skipping joins among the recent entries did not prevent it, and remembering former disks would grow the metadata forever |
 | `no progress`, 1 in 30,000 | A decommission while two of four nodes were down left a single acceptor, to keep a live majority. The loss of its disk then stopped every change | Leaving acceptors stay in office when needed, and two live nodes take a third that is down |
+| `copies differ below the watermark`, 1 in 170,000 | A transfer's rows were delayed for seconds. Meanwhile their source, the only holder of an unacknowledged write, was rolled back and rebuilt. The receiver then imported a write that no round would spread | A receiver refuses rows once it has seen a new start of their source. **Open:** by reasoning, a rebuild after damage, without a restart, has the same window; no seed has shown it |
 | Reasoning about a failed seed | Two nodes that had missed their removal saw each other alive, and so never asked their seeds | A node asks whenever it sees no live majority of acceptors |
 | A log of a real shutdown | A tick of anti-entropy ran after storage had closed, and failed the loop | Convergence stops first. The simulator now stops nodes gracefully too |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |

@@ -26,6 +26,9 @@ final class Peer {
     @Nullable
     Long firstSeenBootId;
 
+    /** The bootId in the peer's last round message. */
+    long lastSeenBootId;
+
     /** Whether this start has checked its disk against the peer's witness. */
     boolean hasCheckedDisk;
 

@@ -26,6 +26,7 @@ final class Pull {
     private final List<Link> links;
 
     private final PullRequest request;
+    private final long sourceBootId;
     private List<Link> thirdPartyLinks = List.of();
     private boolean isImporting;
     private @Nullable TransferReceiver receiver;
@@ -33,6 +34,7 @@ final class Pull {
     private Pull(ConvergenceContext context, List<Link> links, long seal, TransferScope scope) {
         this.context = context;
         this.links = links;
+        sourceBootId = links.getFirst().peer.lastSeenBootId;
         boolean isAudit = scope.purpose() == Purpose.AUDIT;
         boolean advancesLinks = !isAudit && scope.partition() == null;
         request = new PullRequest(
@@ -122,6 +124,10 @@ final class Pull {
 
     private void beginImport() {
         checkLinks();
+        // The source may have lost these rows since, and no round would then take them to the other replicas.
+        if (links.getFirst().peer.lastSeenBootId != sourceBootId) {
+            throw new TransferException("the source restarted during the transfer");
+        }
         if (isImporting) {
             return;
         }

@@ -39,6 +39,7 @@ final class RoundResponder {
             Peer peer = table.getPeer(sender);
             if (peer != null) {
                 peer.isRepairing = request.isRepairing();
+                peer.lastSeenBootId = request.position().bootId();
             }
             if (peer != null
                     && (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable)) {

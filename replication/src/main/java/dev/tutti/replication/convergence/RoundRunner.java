@@ -176,6 +176,7 @@ final class RoundRunner {
 
     private static void recordWitness(Peer peer, DiskEvidence disk) {
         Witness position = disk.position();
+        peer.lastSeenBootId = position.bootId();
         if (!peer.advanceWitness(position) && (peer.witness == null || disk.hasCheckedDisk())) {
             peer.witness = position;
         }
