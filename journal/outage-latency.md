@@ -75,3 +75,13 @@ default had 2.6, and the bad windows stayed.
 These runs also found that three of six restarts skipped the warm-up. The node judged the load in its first second, before
 its peers had learned that it was back. It now measures after catching up. The default `warm_up_timeout` rose from 8 to
 25 s, scaled by the load: at peak the compiler went idle after about 12 s.
+
+Full headline runs on commit fb384fe, with 10-second windows, narrowed it down. The kill no longer breaks a window at
+60,000 a second. The first window after the restart has a write p99 of 8.2, 5.7 and 4.3 ms at 60,000, 35,000 and 20,000
+a second, and every other window passes. The catch-up moves only 17 MB and has a minute for it, so spreading it thinner
+is the second thing to try.
+
+A joining node still skips the warm-up, because it gets ranges, and so traffic, only once it serves. At 40,000
+operations/s its first clients then got 2,600 and 27,000 `Overloaded` errors in two runs. Warming up every node that joins
+a cluster with tables gave no error in one run, but made each join 16 s longer, and would start several scratch clusters at
+once on a small machine. It is not adopted; a joiner should ask its seeds for their load instead.
