@@ -42,3 +42,10 @@ the kill as a second phase.
 Of 75 variants of one file, 30 gave the expected rows, 19 had changed values that were stored as typed, and 24 were refused with the line and the
 value. The other two have spaces around a text, which are kept, as RFC 4180 says. Ambiguous dates and numbers are refused,
 not guessed.
+
+## Open: a driver's ring after lowering the factor from 5
+
+`ReplicationFactorTest` failed once, on commit 4d0ae48 and a busy machine, after passing in earlier full runs. Three minutes
+after the factor went from 5 to 2, the open Java session still computed a wrong replica for a token. That costs a hop, never an
+answer. The placement changes in a single step, so the test's expectation is right: the announcement that should make the
+driver rebuild its ring did not work that time. The cause is not found, and the test is unchanged.
