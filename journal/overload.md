@@ -30,3 +30,7 @@ never refused for its own queue. The refusal is written before the statement is 
 The first trial offered 560,000 operations/s from nine client cores. The driver builds an exception for each refusal,
 its CPU per success rose from 16 to 90 µs, and it dropped four million requests before sending them. Goodput was 49% with
 the servers half idle. The measurement needs small servers and a large client.
+
+With one-core nodes and 28 client CPUs, at three times a capacity of 94,000 operations/s, goodput was 123%. But the p99 of
+refusals was 1 s, the client still dropped requests, and the p99 took 9 s to recover. Whether the queue was in the client
+or in the nodes' socket buffers was not established.
