@@ -4,14 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.metadata.TokenMap;
+import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.Placement;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Compares the replicas that the stock Java driver computes with the cluster's placement. */
 final class DriverPlacement {
+    private static final int RANGE_COUNT = ClusterSettings.DEFAULT.rangeCount();
+
     private DriverPlacement() {}
 
     /** Waits until the session has learned of the latest change by itself. */
@@ -22,13 +28,29 @@ final class DriverPlacement {
                     .untilAsserted(() -> {
                         TokenMap tokenMap = session.getMetadata().getTokenMap().orElseThrow();
                         for (Placement.Range range : placement.ranges()) {
-                            long middleToken = range.firstToken() + (range.lastToken() - range.firstToken()) / 2;
-                            assertThat(computeReplicas(tokenMap, keyspace, middleToken))
-                                    .as("replicas of token %d", middleToken)
-                                    .containsExactlyInAnyOrderElementsOf(range.replicas());
+                            listSampleTokens(range)
+                                    .forEach(token -> assertThat(computeReplicas(tokenMap, keyspace, token))
+                                            .as("replicas of token %d", token)
+                                            .containsExactlyInAnyOrderElementsOf(range.replicas()));
                         }
                     });
         }
+    }
+
+    /**
+     * Returns the first and the middle token of each of the ring's ranges that joinedRange covers. The middle of
+     * joinedRange itself may be a range's last token, where nodes advertise theirs and a driver's walk skips some.
+     */
+    private static LongStream listSampleTokens(Placement.Range joinedRange) {
+        return IntStream.rangeClosed(
+                        Tokens.getRange(joinedRange.firstToken(), RANGE_COUNT),
+                        Tokens.getRange(joinedRange.lastToken(), RANGE_COUNT))
+                .boxed()
+                .flatMapToLong(range -> {
+                    long firstToken = Tokens.getFirstToken(range, RANGE_COUNT);
+                    long lastToken = Tokens.getLastToken(range, RANGE_COUNT);
+                    return LongStream.of(firstToken, firstToken + (lastToken - firstToken) / 2);
+                });
     }
 
     private static List<String> computeReplicas(TokenMap tokenMap, String keyspace, long token) {
