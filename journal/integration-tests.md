@@ -43,9 +43,43 @@ Of 75 variants of one file, 30 gave the expected rows, 19 had changed values tha
 value. The other two have spaces around a text, which are kept, as RFC 4180 says. Ambiguous dates and numbers are refused,
 not guessed.
 
-## Open: a driver's ring after lowering the factor from 5
+## A driver's ring that seemed stale after lowering the factor from 5
 
-`ReplicationFactorTest` failed once, on commit 4d0ae48 and a busy machine, after passing in earlier full runs. Three minutes
-after the factor went from 5 to 2, the open Java session still computed a wrong replica for a token. That costs a hop, never an
-answer. The placement changes in a single step, so the test's expectation is right: the announcement that should make the
-driver rebuild its ring did not work that time. The cause is not found, and the test is unchanged.
+`ReplicationFactorTest` failed in two full runs in a row: three minutes after the factor went from 5 to 2, the open Java
+session computed nodes 5 and 6 for token -3075958545494048769, where the placement had 1 and 6. The wrong guess, which
+reached the changelog, was a lost announcement on a busy machine. With the driver's debug log, one run of five failed, after a correct rebuild.
+
+The token gave it away: it is -683 * 2^52 - 1, the last token of a range. The test sampled the middle of each *joined*
+range of the placement. With factor 2, lists such as (1, 6, 5) and (6, 1, 2) are joined, and if they have the same length
+the middle is the last token of the first. There node 5 advertises its token, so a walk starts at node 5. The ring was
+current, and a new session would have computed the same. Whether two such lists are neighbours depends on the order in
+which nodes join, which is random. Computing all 120 orders without any process gave 32 failures, among them that very
+token with those very nodes.
+
+No choice of tokens avoids this. A list of n nodes needs n tokens, and a walk that starts after the first skips a node.
+Moving them to the start of the next run would have passed the test and only moved the exception. The test now samples the
+first and middle token of each of the 4,096 ranges instead of one token in each of about 12 joined ones, and
+`PlacementTest` checks the walk up to the first advertised token and bounds the exception.
+
+## Announcing new tokens without closing the control connection
+
+Reading the Java driver for that failure showed real gaps in the announcement:
+
+- The close came 5 s after a peer was announced as removed. A driver that handles the event later than it reconnects loses
+  that peer for good. `DriverRingTest` forces this with a debounce window of 8 s.
+- After a join or departure the server relied on the driver finding the node set changed. It may know the set already,
+  from an `UP` event or a reconnection during the moves.
+- Each close left a second in which a schema statement could wedge the driver.
+- The driver combines rows of different epochs: `system.local` with `system.peers_v2`, or one peer's row after that peer
+  comes up. A token that had passed to another node then appeared twice, and the driver kept its old map.
+
+| Option | Outcome |
+|---|---|
+| Keep lists at the greatest length ever used, or always long | Rejected: a higher factor still changes tokens, or every cluster pays with more tokens |
+| `REMOVED_NODE`, then `UP` for the same peer | Rejected: the driver keeps only the last event per address, so the two need a delay |
+| List a node that does not exist, and remove it | Rejected: applications would see it |
+| `REMOVED_NODE` for a peer, then `UP` for an unknown address | Chosen: an unknown node makes the driver read all nodes, and the missing peer makes it rebuild. It needs no delay and no close |
+| Tokens that encode the node id | Chosen: no token ever changes its owner. The exception above grows from 2 to about 2^17 of a range's 2^52 tokens |
+
+A status event for that peer would replace the deferred removal, so for 30 s it is followed by the same two events. An `UP` at the
+end of that time restores the peer if the driver's read timed out or overtook the removal.

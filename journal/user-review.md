@@ -26,7 +26,7 @@ The Java driver rebuilds its ring only when its set of nodes changes. Tokens dep
 | Option | Outcome |
 |---|---|
 | Announce the control node as removed; the driver reconnects and finds it added | Rejected from the driver's logic: a client that reaches only that node would never reconnect |
-| Announce a peer as removed, and close the control connection 5 s later | Works. Used for factors above 3 only, since a schema statement during the reconnection can stall that driver's schema refresh |
+| Announce a peer as removed, and close the control connection 5 s later | Worked, and was [replaced](integration-tests.md#announcing-new-tokens-without-closing-the-control-connection). Used for factors above 3 only, since a schema statement during the reconnection can stall that driver's schema refresh |
 | Balance factors 1 and 2 only in lists that a change touches anyway | Few more tokens, but a first keyspace of factor 1 on 12 nodes got 0 to 683 ranges per node |
 | Always balance factors 1 and 2 | Chosen: 335 to 345 ranges. It doubles the tokens (7.9 instead of 4.2 per node at 150 nodes) and adds up to a tenth more peers |
 

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
-import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
-import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.cluster.change.RingChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -101,30 +98,5 @@ class SchemaTest {
                         : ((StatusChangeEvent) event).changeType)
                 .containsExactly("CREATED TABLE", "UPDATED TABLE", "DROPPED TABLE", "DROPPED KEYSPACE", "DOWN");
         assertThat(client.receiveAll()).isEmpty();
-    }
-
-    @Test
-    void announcesANewNodeAndMakesControlConnectionsReadAllTokensAgain() {
-        client.run("CREATE TABLE t (k int PRIMARY KEY)", "INSERT INTO t (k) VALUES (1)", "DROP KEYSPACE ks");
-        client.call(new Register(List.of("TOPOLOGY_CHANGE")));
-        TestClient control = node.open();
-        control.call(new Startup());
-        control.call(new Register(List.of("TOPOLOGY_CHANGE")));
-
-        node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0.2", "rack2", 1, 2)));
-
-        assertThat(client.receiveAll())
-                .singleElement()
-                .isInstanceOfSatisfying(
-                        TopologyChangeEvent.class,
-                        event -> assertThat(event.changeType + event.address).isEqualTo("NEW_NODE/10.0.0.2:9042"));
-        assertThat(client.isClosed()).isFalse();
-        assertThat(control.receiveAll()).isEmpty();
-        assertThat(control.isClosed()).isTrue();
-        TestClient reconnected = node.open();
-        reconnected.call(new Startup());
-        assertThat(reconnected.select(
-                        "SELECT rack, native_port FROM system.peers_v2 WHERE peer = '10.0.0.2' AND peer_port = 9042"))
-                .containsExactly("'rack2' 9042");
     }
 }

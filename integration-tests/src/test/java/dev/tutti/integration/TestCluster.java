@@ -3,6 +3,7 @@ package dev.tutti.integration;
 import static org.awaitility.Awaitility.await;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import dev.tutti.cli.admin.Statuses;
 import dev.tutti.cli.local.ClusterLayout;
 import dev.tutti.cli.local.LocalCluster;
@@ -147,10 +148,13 @@ final class TestCluster implements AutoCloseable {
 
     /** Connects to node 1 with the driver's default settings. */
     CqlSession connectWithDefaults() {
+        return createSessionBuilder().build();
+    }
+
+    CqlSessionBuilder createSessionBuilder() {
         return CqlSession.builder()
                 .addContactPoint(getNode(1).getClientAddress())
-                .withLocalDatacenter("dc1")
-                .build();
+                .withLocalDatacenter("dc1");
     }
 
     /** Runs a {@code tutti} command as the administrator, with a node as its {@code --host}. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One epoch of membership, placement, schema and roles. Immutable. Lookups by id are array reads. */
 public final class ClusterMetadata {
+    /** A range has at least 2^48 tokens, so hardly any key falls between those that its nodes advertise. */
+    private static final long TOKENS_PER_SLOT = 1 << 16;
+
     private final MetadataSnapshot snapshot;
     private final @Nullable NodeInfo[] nodesById;
     private final @Nullable KeyspaceMetadata[] keyspacesById;
@@ -204,6 +207,9 @@ public final class ClusterMetadata {
      * Computes the tokens that drivers are told, ascending per node id. Each run of equal preference lists puts its
      * nodes on its last tokens, so a driver's walk finds them in order. A joining node may have none yet. The result
      * is final once no range is moving.
+     *
+     * <p>A token also encodes its node's id. Drivers combine rows that they read at different epochs, and the Java
+     * driver refuses a ring in which two nodes have the same token.
      */
     public SortedMap<Integer, List<Long>> computeAdvertisedTokens() {
         var tokens = new TreeMap<Integer, List<Long>>();
@@ -216,7 +222,8 @@ public final class ClusterMetadata {
             for (int slot = 0; slot < nodeIds.length; slot++) {
                 List<Long> nodeTokens = tokens.get(nodeIds[slot]);
                 if (nodeTokens != null) {
-                    nodeTokens.add(endToken - nodeIds.length + slot);
+                    nodeTokens.add(
+                            endToken - (nodeIds.length - slot) * TOKENS_PER_SLOT + nodeIds[slot] % TOKENS_PER_SLOT);
                 }
             }
         }

@@ -163,6 +163,21 @@ class PlacementTest {
                 .isEqualTo(metadata.computeAdvertisedTokens());
     }
 
+    @Test
+    void neverGivesATokenOfOneNodeToAnother() {
+        ClusterMetadata before = apply(createCluster(RANGE_COUNT, 2, 2, 2), createKeyspace("music", 3));
+        ClusterMetadata grown = completeMoves(join(before, createCandidate(100, 0)));
+        ClusterMetadata widened = apply(grown, createKeyspace("five", 5));
+
+        var ownerIds = new TreeMap<Long, Integer>();
+        for (ClusterMetadata metadata : List.of(before, grown, widened)) {
+            metadata.computeAdvertisedTokens()
+                    .forEach((nodeId, tokens) ->
+                            tokens.forEach(token -> assertThat(ownerIds.computeIfAbsent(token, _ -> nodeId))
+                                    .isEqualTo(nodeId)));
+        }
+    }
+
     private static void assertDriverWalkMatches(ClusterMetadata metadata) {
         var ring = new TreeMap<Long, NodeInfo>();
         metadata.computeAdvertisedTokens()
@@ -171,9 +186,17 @@ class PlacementTest {
                 metadata.getNodes().stream().map(NodeInfo::rack).distinct().count();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             for (int range = 0; range < metadata.getRangeCount(); range++) {
-                long token = Tokens.getFirstToken(range, metadata.getRangeCount());
-                int[] walked = walkRing(ring, token, keyspace.replication().factor(), rackCount);
-                assertThat(keyspace.replicaSets().get(range).current()).isEqualTo(walked);
+                long firstToken = Tokens.getFirstToken(range, metadata.getRangeCount());
+                long lastToken = Tokens.getLastToken(range, metadata.getRangeCount());
+                // A walk that starts among the advertised tokens skips the nodes before it.
+                long lastExactToken = ring.subMap(firstToken, true, lastToken, true).keySet().stream()
+                        .findFirst()
+                        .orElse(lastToken);
+                assertThat(lastToken - lastExactToken).isLessThan(1 << 20);
+                for (long token : new long[] {firstToken, lastExactToken}) {
+                    int[] walked = walkRing(ring, token, keyspace.replication().factor(), rackCount);
+                    assertThat(keyspace.replicaSets().get(range).current()).isEqualTo(walked);
+                }
             }
         }
     }

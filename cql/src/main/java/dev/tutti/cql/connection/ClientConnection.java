@@ -23,7 +23,6 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.system.SystemTables;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,11 +39,6 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
     private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
-    private static final long IDLE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    /** The Java driver never refreshes its schema again if a refresh, a second after an event, finds no connection. */
-    private static final long SCHEMA_REFRESH_NANOS = 5_000_000_000L;
-
     private static final String COMPRESSION_OPTION = "COMPRESSION";
     private static final String CQL_VERSION_OPTION = "CQL_VERSION";
     private static final String LZ4 = "lz4";
@@ -55,10 +49,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private final ResponseWriter responses;
     private final FrameDecoder decoder;
     private final Session session;
-    private final EventBroadcaster.Subscriber subscriber;
-    private long earliestCloseNanos;
     private State state = State.STARTUP;
     private @Nullable StatementHandler statements;
+    private @Nullable EventSubscriber subscriber;
     private long unauthenticatedByteCount;
     private int loginAttemptCount;
 
@@ -69,9 +62,6 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         responses = new ResponseWriter(channel);
         decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
         session = new Session(shard, responses);
-        subscriber = new EventBroadcaster.Subscriber(
-                shard.getLoop(), responses, () -> !session.hasAccessedData(), this::postponeClose, this::closeIfIdle);
-        earliestCloseNanos = getMonotonicNanos();
     }
 
     @Override
@@ -100,7 +90,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     public void close() {
         decoder.stop();
         responses.close();
-        service.getEvents().unsubscribe(subscriber);
+        if (subscriber != null) {
+            service.getEvents().unsubscribe(subscriber);
+        }
     }
 
     @Override
@@ -108,26 +100,6 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         responses.writeError(streamId, error);
         if (isFatal) {
             closeChannel();
-        }
-    }
-
-    private void postponeClose() {
-        earliestCloseNanos = getMonotonicNanos() + SCHEMA_REFRESH_NANOS;
-    }
-
-    private long getMonotonicNanos() {
-        return shard.getLoop().getClock().getMonotonicNanos();
-    }
-
-    /** Closes the connection as soon as it has no request in flight and no schema refresh is due, unless it has ever carried reads or writes. */
-    private void closeIfIdle() {
-        if (responses.isClosed() || session.hasAccessedData()) {
-            return;
-        }
-        if (getInFlightCount() == 0 && getMonotonicNanos() - earliestCloseNanos >= 0) {
-            closeChannel();
-        } else {
-            shard.getLoop().schedule(IDLE_POLL_NANOS, this::closeIfIdle);
         }
     }
 
@@ -152,7 +124,8 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
                 case Frame.AUTH_RESPONSE -> handleLogin(streamId, Wire.readBytes(body));
                 case Frame.REGISTER -> {
                     checkState(State.READY, opcode);
-                    service.getEvents().subscribe(subscriber, Wire.readStringList(body));
+                    requireNonNull(subscriber).register(Wire.readStringList(body));
+                    service.getEvents().subscribe(subscriber);
                     responses.writeFrame(streamId, Frame.READY, _ -> {});
                 }
                 default -> throw CqlException.protocol("Opcode " + opcode + " is not a request");
@@ -213,7 +186,10 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             }
             responses.enableCompression();
         }
-        statements = new StatementHandler(service, session, options.getOrDefault("DRIVER_NAME", ""));
+        DriverKind driver = DriverKind.fromStartupOptions(options);
+        statements = new StatementHandler(service, session, driver);
+        subscriber = new EventSubscriber(
+                shard.getLoop(), responses, driver, shard.getSettings().clientPort());
         if (service.getAuthenticator().isLoginRequired()) {
             state = State.LOGIN;
             // Drivers choose their SASL mechanism by this name.

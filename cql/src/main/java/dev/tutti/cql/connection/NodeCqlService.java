@@ -39,7 +39,7 @@ public final class NodeCqlService implements CqlService {
                 .toList();
         var compiler = new StatementCompiler(new SystemTables(cluster, settings.clientPort()), authenticator);
         statements = new StatementCache(compiler, settings.statementCacheBytes());
-        events = new EventBroadcaster(cluster.getMetadata(), cluster.getLocalNodeId(), settings.clientPort());
+        events = new EventBroadcaster(cluster.getMetadata(), cluster.getLocalNodeId());
         cluster.addMetadataListener(events::handleMetadataChange);
         cluster.addStatusListener(events::handleStatusChange);
     }

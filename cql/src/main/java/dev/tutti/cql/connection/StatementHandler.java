@@ -22,7 +22,6 @@ import dev.tutti.cql.write.BatchPlan;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -54,11 +53,11 @@ final class StatementHandler {
     private final boolean ignoresResultColumns;
     private final LinkedHashMap<UUID, StatementId> unpreparedIds = new LinkedHashMap<>();
 
-    StatementHandler(NodeCqlService service, Session session, String driverName) {
+    StatementHandler(NodeCqlService service, Session session, DriverKind driver) {
         this.service = service;
         this.session = session;
         statements = service.getStatements();
-        ignoresResultColumns = driverName.toLowerCase(Locale.ROOT).contains("gocql");
+        ignoresResultColumns = driver == DriverKind.GOCQL;
     }
 
     /** Answers the request, now or later, whatever its body holds. */

@@ -1,0 +1,133 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.ResponseWriter;
+import dev.tutti.cql.protocol.SchemaEvent;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.system.NodeRows;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the events for which one connection has registered. Confined to the connection's loop.
+ *
+ * <p>A ring change alters the tokens of nodes that stay, which Cassandra's never does, so drivers need different events
+ * to read them again.
+ */
+final class EventSubscriber {
+    /** The Java driver defers events for a second after the latest one, but at most 20 of them. */
+    private static final long MAX_DEBOUNCE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** With this port, an address denotes no node that a driver knows. */
+    private static final int UNKNOWN_PORT = 0;
+
+    private final EventLoop loop;
+    private final ResponseWriter responses;
+    private final DriverKind driver;
+    private final int clientPort;
+    private final Set<EventType> types = EnumSet.noneOf(EventType.class);
+
+    /** The latest change of tokens, while the Java driver may still be deferring its events. */
+    private @Nullable RingDifference pendingDifference;
+
+    EventSubscriber(EventLoop loop, ResponseWriter responses, DriverKind driver, int clientPort) {
+        this.loop = loop;
+        this.responses = responses;
+        this.driver = driver;
+        this.clientPort = clientPort;
+    }
+
+    EventLoop getLoop() {
+        return loop;
+    }
+
+    void register(List<String> typeNames) {
+        types.addAll(typeNames.stream().map(EventSubscriber::parseType).toList());
+    }
+
+    private static EventType parseType(String name) {
+        try {
+            return EventType.valueOf(name);
+        } catch (IllegalArgumentException _) {
+            throw CqlException.protocol("Unknown event type " + name);
+        }
+    }
+
+    void announceSchemaChange(SchemaEvent event) {
+        sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+    }
+
+    void announceStatusChange(NodeEvent event, NodeInfo node) {
+        sendNodeEvent(event, node, clientPort);
+        // Of the deferred events for one address, the Java driver keeps the last, so this one would cancel the removal.
+        if (pendingDifference != null
+                && pendingDifference
+                        .newestPeer()
+                        .filter(peer -> peer.id() == node.id())
+                        .isPresent()
+                && event != NodeEvent.REMOVED_NODE) {
+            forceJavaRebuild(pendingDifference);
+        }
+    }
+
+    void announceRingChange(RingDifference difference) {
+        if (driver == DriverKind.JAVA && difference.hasChangedTokens()) {
+            forceJavaRebuild(difference);
+            pendingDifference = difference;
+            loop.schedule(MAX_DEBOUNCE_NANOS, () -> finishJavaRebuild(difference));
+            return;
+        }
+        difference.removedNodes().forEach(node -> sendNodeEvent(NodeEvent.REMOVED_NODE, node, clientPort));
+        difference.addedNodes().forEach(node -> sendNodeEvent(NodeEvent.NEW_NODE, node, clientPort));
+        if (difference.hasChangedTokens() && difference.hasSameNodes()) {
+            // The Python driver ignores the move of a live node. After a removal it reads all nodes and rebuilds.
+            sendPeerEvent(driver == DriverKind.PYTHON ? NodeEvent.REMOVED_NODE : NodeEvent.MOVED_NODE, difference);
+        }
+    }
+
+    /**
+     * The Java driver reads all tokens when an unknown node is UP, and rebuilds its ring only if that read also finds a
+     * node added or removed. Announcing a peer as removed first ensures that it does, whatever it knew before.
+     */
+    private void forceJavaRebuild(RingDifference difference) {
+        sendPeerEvent(NodeEvent.REMOVED_NODE, difference);
+        sendNodeEvent(NodeEvent.UP, difference.localNode(), UNKNOWN_PORT);
+    }
+
+    /** The peer is still missing if the driver's read timed out or overtook the removal. UP then repeats the read. */
+    @SuppressWarnings("ReferenceEquality") // A later difference may be equal, and has its own timer.
+    private void finishJavaRebuild(RingDifference difference) {
+        if (pendingDifference == difference) {
+            pendingDifference = null;
+            sendPeerEvent(NodeEvent.UP, difference);
+        }
+    }
+
+    private void sendPeerEvent(NodeEvent event, RingDifference difference) {
+        difference.newestPeer().ifPresent(peer -> sendNodeEvent(event, peer, clientPort));
+    }
+
+    private void sendNodeEvent(NodeEvent event, NodeInfo node, int port) {
+        sendEvent(event.getType(), output -> {
+            Wire.writeString(output, event.name());
+            Wire.writeInet(output, NodeRows.getAddress(node), port);
+        });
+    }
+
+    private void sendEvent(EventType type, Consumer<ByteWriter> detailsWriter) {
+        if (types.contains(type)) {
+            responses.writeFrame(Frame.EVENT_STREAM_ID, Frame.EVENT, output -> {
+                Wire.writeString(output, type.name());
+                detailsWriter.accept(output);
+            });
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.request.Register;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
+import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeInfo;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The cluster has four nodes and no keyspace, so a ring change ends in the epoch that starts it. */
+class TopologyEventTest {
+    private static final String JAVA_DRIVER = "Apache Cassandra Java Driver";
+    private static final String UNKNOWN_NODE_UP = "UP /10.0.0.1:0";
+    private static final String CREATE_KEYSPACE =
+            "CREATE KEYSPACE wide WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': %d}";
+
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
+
+    TopologyEventTest() {
+        client.run("DROP KEYSPACE ks");
+        IntStream.rangeClosed(2, 4).forEach(this::joinNode);
+    }
+
+    @Test
+    void announcesJoinsAndDepartures() {
+        TestClient control = register("test", "1.0");
+
+        joinNode(5);
+        assertThat(receiveEvents(control)).containsExactly("NEW_NODE /10.0.0.5:9042");
+        assertThat(control.select(
+                        "SELECT rack, native_port FROM system.peers_v2 WHERE peer = '10.0.0.5' AND peer_port = 9042"))
+                .containsExactly("'rack5' 9042");
+
+        decommissionNode(4);
+        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.4:9042");
+        assertThat(client.receiveAll()).isEmpty();
+    }
+
+    @Test
+    void makesTheJavaDriverReadAllTokensWithoutClosingItsConnection() {
+        TestClient control = register(JAVA_DRIVER, "4.19.4");
+
+        decommissionNode(4);
+        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.3:9042", UNKNOWN_NODE_UP);
+
+        node.simulation.runFor(Duration.ofMinutes(1));
+        assertThat(receiveEvents(control)).containsExactly("UP /10.0.0.3:9042");
+        assertThat(control.isClosed()).isFalse();
+    }
+
+    @Test
+    void repeatsARemovalThatAStatusEventWouldCancel() {
+        TestClient control = register(JAVA_DRIVER, "4.19.4");
+        joinNode(5);
+        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.5:9042", UNKNOWN_NODE_UP);
+
+        node.cluster.announceStatus(getNodeId(2), NodeStatus.SERVING);
+        node.cluster.announceStatus(getNodeId(5), NodeStatus.SERVING);
+        assertThat(receiveEvents(control))
+                .containsExactly(
+                        "UP /10.0.0.2:9042", "UP /10.0.0.5:9042", "REMOVED_NODE /10.0.0.5:9042", UNKNOWN_NODE_UP);
+
+        node.simulation.runFor(Duration.ofMinutes(1));
+        node.cluster.announceStatus(getNodeId(5), NodeStatus.SERVING);
+        assertThat(receiveEvents(control)).containsOnly("UP /10.0.0.5:9042");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DataStax Java driver for Apache Cassandra(R), 4.17.0, REMOVED_NODE",
+        "DataStax Python Driver, 3.29.2, REMOVED_NODE",
+        "DataStax Java Driver, 3.11.5, MOVED_NODE",
+        "Apache Cassandra Node.js Driver, 4.8.0, MOVED_NODE"
+    })
+    void announcesNewTokensAmongTheSameNodes(String driverName, String driverVersion, String expectedChange) {
+        TestClient control = register(driverName, driverVersion);
+
+        client.run(CREATE_KEYSPACE.formatted(4));
+
+        assertThat(receiveEvents(control)).first().isEqualTo(expectedChange + " /10.0.0.4:9042");
+    }
+
+    @Test
+    void sendsNoEventIfTokensStay() {
+        TestClient control = register(JAVA_DRIVER, "4.19.4");
+
+        client.run(CREATE_KEYSPACE.formatted(2));
+        joinNode(5);
+
+        assertThat(receiveEvents(control)).isEmpty();
+    }
+
+    private void joinNode(int number) {
+        node.applyChange(new RingChange.Join(new RingChange.Candidate("10.0.0." + number, "rack" + number, 1, number)));
+    }
+
+    private void decommissionNode(int number) {
+        node.applyChange(new RingChange.Decommission(getNodeId(number)));
+    }
+
+    private int getNodeId(int number) {
+        NodeInfo member = node.cluster.getMetadata().getNodeByAddress("10.0.0." + number);
+        return member.id();
+    }
+
+    private TestClient register(String driverName, String driverVersion) {
+        TestClient control = node.open();
+        control.call(new Startup(
+                Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", driverName, "DRIVER_VERSION", driverVersion)));
+        control.call(new Register(List.of("TOPOLOGY_CHANGE", "STATUS_CHANGE")));
+        return control;
+    }
+
+    private static List<String> receiveEvents(TestClient control) {
+        return control.receiveAll().stream()
+                .map(event -> switch (event) {
+                    case TopologyChangeEvent change -> change.changeType + " " + change.address;
+                    case StatusChangeEvent change -> change.changeType + " " + change.address;
+                    default -> event.toString();
+                })
+                .toList();
+    }
+}
