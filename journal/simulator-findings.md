@@ -36,7 +36,7 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | A shard that finds a rollback starts its history anew, numbered above the lost starts; see below |
 | `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | The seed has the joiner confirm that it still waits, and proposes the join only if no node admitted since then has departed. Skipping joins among the recent entries did not prevent it, and remembering former disks would grow the metadata forever |
 | `no progress`, 1 in 30,000 | A decommission while two of four nodes were down left a single acceptor, to keep a live majority. The loss of its disk then stopped every change | Leaving acceptors stay in office when needed, and two live nodes take a third that is down |
-| `copies differ below the watermark`, 1 in 170,000 | A transfer's rows were delayed for seconds. Meanwhile their source, the only holder of an unacknowledged write, was rolled back and rebuilt. The receiver then imported a write that no round would spread | A receiver refuses rows once it has seen a new start of their source. **Open:** by reasoning, a rebuild after damage, without a restart, has the same window; no seed has shown it |
+| `copies differ below the watermark`, 1 in 170,000 | A transfer's rows were delayed for seconds. Meanwhile their source, the only holder of an unacknowledged write, was rolled back and rebuilt. The receiver then imported a write that no round would spread | A receiver refuses rows once their source's incarnation has changed; see below |
 | Reasoning about a failed seed | Two nodes that had missed their removal saw each other alive, and so never asked their seeds | A node asks whenever it sees no live majority of acceptors |
 | A log of a real shutdown | A tick of anti-entropy ran after storage had closed, and failed the loop | Convergence stops first. The simulator now stops nodes gracefully too |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |
@@ -54,6 +54,25 @@ hold it only by supersession. It kept every cell monotonic, so only the check ac
 | Remember the ids of the lost starts | Peers name only the last one, and an older disk names an earlier one |
 | Compare the time of the witness with that of the rebuild | It would make rollback detection depend on clocks |
 | Number the current start above the lost ones, and forget the history before it | Chosen. A witness older than the history was already taken to be on the disk, so no format changed |
+
+### Rows that outlive their source's copy
+
+The first fix compared the boot id in the source's last round message with that at the start of the pull. Reasoning about
+the whole kind, an imported row that its source has lost, gave three more cases. Each failed as a script in
+`StaleTransferTest` before the second fix:
+
+| Case | Why the boot id missed it |
+|---|---|
+| The source is rebuilt after damage | It does not restart |
+| A round request of the earlier start arrives late | It put the old boot id back |
+| A read repair copies the row while rounds are cut off, and the source is then rolled back | The row was imported in time, but no peer had witnessed its position. The source took itself for intact, and the third replica's watermark passed a row that a QUORUM read had shown |
+
+| Option | Why not |
+|---|---|
+| An incarnation number that rises at each start and rebuild | It must be stored, and a rollback makes it repeat |
+| Let any pull by a rebuilding shard end the pulls from it | Two restarted shards end each other's pulls forever |
+| Let an import make all peers scan again | They scan above their complete stamp, which may have passed the row |
+| A random incarnation, and a count of its changes | Chosen. A pull is valid while the count stands, so a late message can only cost a retry. For the third case the receiver also logs the source's position before the rows |
 
 ## Errors of the simulator itself
 

@@ -24,6 +24,7 @@ final class Auditor {
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
+    private final Pull.Factory pullFactory;
     /** The id of the replica that the rolling audit visited last. Persisted. */
     private long cursor;
 
@@ -32,9 +33,10 @@ final class Auditor {
     private long auditedRangeCount;
     private long lostRowCount;
 
-    Auditor(ConvergenceContext context, ReplicaTable table) {
+    Auditor(ConvergenceContext context, ReplicaTable table, Pull.Factory pullFactory) {
         this.context = context;
         this.table = table;
+        this.pullFactory = pullFactory;
         byte[] storedCursor = context.storage().getState(CURSOR_KEY);
         cursor = storedCursor == null ? 0 : Bytes.getLong(storedCursor, 0);
         lastStepNanos = context.getNowNanos();
@@ -112,7 +114,7 @@ final class Auditor {
         long minWatermark = Arrays.stream(watermarks).min().orElseThrow();
         long horizon = definition.gracePolicy().getPurgeHorizonMicros(minWatermark);
         var garbage = new TransferScope.Garbage(minWatermark, horizon, definition.droppedColumnIds());
-        Pull pull = Pull.ofAudit(context, links, definition.id(), garbage);
+        Pull pull = pullFactory.createAuditPull(links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
                 .whenComplete((_, _) -> lostRowCount += pull.getLostRowCount());
     }

@@ -21,7 +21,7 @@ record BootHistory(List<Witness> boots) {
         long bootNumber = 0;
         if (!next.isEmpty()) {
             Witness ended = next.removeLast();
-            next.add(new Witness(ended.bootNumber(), ended.bootId(), recoveredPosition));
+            next.add(ended.withPosition(recoveredPosition));
             bootNumber = ended.bootNumber() + 1;
         }
         next.add(new Witness(bootNumber, bootId, Long.MAX_VALUE));
@@ -40,7 +40,7 @@ record BootHistory(List<Witness> boots) {
     }
 
     Witness createWitness(long durablePosition) {
-        return new Witness(boots.getLast().bootNumber(), boots.getLast().bootId(), durablePosition);
+        return boots.getLast().withPosition(durablePosition);
     }
 
     /** Returns whether this disk has the witnessed position. A start older than the history is assumed to be on it. */

@@ -56,8 +56,9 @@ public final class ConvergenceService implements Convergence {
         var transfer = new TransferContext(
                 settings.transfer(), loop, rpc, storage, scheduler, rangeCount, new TransferCounters());
         var sealClock = new SealClock(loop.getClock(), cluster::isClockTrusted, settings.getMaxClockOffsetMicros());
-        context = new ConvergenceContext(settings, transfer, cluster, metadataView, sealClock);
         store = new StateStore(storage);
+        context = new ConvergenceContext(settings, transfer, cluster, metadataView, sealClock);
+
         table = new ReplicaTable(context);
         rollbacks = new RollbackDetector(context, table, store);
         StateStore.SealState sealState = store.loadSeal();
@@ -65,11 +66,12 @@ public final class ConvergenceService implements Convergence {
         sealer = new Sealer(context, table, store, purgeRules, sealState.seal());
         waiters = new ProgressWaiters(context, table);
         rounds = new RoundRunner(context, table, store, sealer, rollbacks, waiters, this::handleRoundEnd);
-        pulls = new PullScheduler(context, sealer, purgeRules, fillProgress, this::requestProgress);
+        var pullFactory = new Pull.Factory(context, table, store);
+        pulls = new PullScheduler(context, pullFactory, sealer, purgeRules, fillProgress, this::requestProgress);
         discarder = new Discarder(context, table, store, sealer, this::requestProgress);
-        partitionRepairer = new PartitionRepairer(context, table, discarder);
+        partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder);
         readiness = new ReadinessTracker(context, table, store);
-        auditor = new Auditor(context, table);
+        auditor = new Auditor(context, table, pullFactory);
         sweeper = new ReplicaSweeper(context, table, sealer, discarder, pulls, readiness, waiters);
 
         table.update(sealer.getDurableSeal(), store::restoreKeyspace);
@@ -89,7 +91,7 @@ public final class ConvergenceService implements Convergence {
                 .recordStart()
                 .thenCompose(_ -> {
                     new RoundResponder(context, table, sealer, purgeRules, rollbacks).start(this::requestRound);
-                    new PullResponder(context, table, sealer, purgeRules).start();
+                    new PullResponder(context, table, sealer, purgeRules, rollbacks).start();
                     partitionRepairer.start();
                     return rounds.runAllRounds();
                 })

@@ -24,14 +24,16 @@ final class PartitionRepairer {
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
+    private final Pull.Factory pullFactory;
     private final Discarder discarder;
     private final Map<PartitionRepairRequest, RunningRepair> runningRepairs = new HashMap<>();
     private long repairCount;
 
-    PartitionRepairer(ConvergenceContext context, ReplicaTable table, Discarder discarder) {
+    PartitionRepairer(ConvergenceContext context, ReplicaTable table, Pull.Factory pullFactory, Discarder discarder) {
         this.context = context;
         this.discarder = discarder;
         this.table = table;
+        this.pullFactory = pullFactory;
     }
 
     void start() {
@@ -81,7 +83,8 @@ final class PartitionRepairer {
         repairCount++;
         var running = new RunningRepair();
         runningRepairs.put(request, running);
-        return Pull.ofPartition(context, link, request.key())
+        return pullFactory
+                .createPartitionPull(link, request.key())
                 .run(_ -> {})
                 .whenComplete((_, _) -> startNextRepair(request, running))
                 .thenApply(_ -> true);

@@ -26,8 +26,13 @@ final class Peer {
     @Nullable
     Long firstSeenBootId;
 
-    /** The bootId in the peer's last round message. */
-    long lastSeenBootId;
+    /** How often the peer's {@link ReplicaTable#getIncarnation incarnation} differed from that in its message before. */
+    long incarnationChangeCount;
+
+    /** The imports from the peer. The stale ones began before the last change of its incarnation. */
+    final RunningImports imports = new RunningImports();
+
+    private long lastIncarnation;
 
     /** Whether this start has checked its disk against the peer's witness. */
     boolean hasCheckedDisk;
@@ -99,6 +104,19 @@ final class Peer {
         }
         witness = position.position() > witness.position() ? position : witness;
         return true;
+    }
+
+    /**
+     * Ends every running pull from the peer if incarnation is not the last one seen. Later pulls are served by that
+     * incarnation or a later one. Incarnations have no order, which a rollback would break: a delayed message of an
+     * earlier one counts as a change too, and costs a retry.
+     */
+    void recordIncarnation(long incarnation) {
+        if (incarnation != lastIncarnation) {
+            lastIncarnation = incarnation;
+            incarnationChangeCount++;
+            imports.markAllStale();
+        }
     }
 
     void setReachable(boolean newIsReachable, long nowNanos) {

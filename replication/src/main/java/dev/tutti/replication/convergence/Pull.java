@@ -3,6 +3,7 @@ package dev.tutti.replication.convergence;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.PullProtocol.PullResponse;
+import dev.tutti.replication.transfer.ImportGuard;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferException;
@@ -21,49 +22,57 @@ import org.jspecify.annotations.Nullable;
  * advance. Confined to the shard's event loop.
  */
 final class Pull {
+    record Factory(ConvergenceContext context, ReplicaTable table, StateStore store) {
+        /** Pulls what the replicas may lack. Nothing at or below their completeStamp is sent, so no purge is undone. */
+        Pull createRangePull(List<Link> links, Purpose purpose, long seal) {
+            List<Integer> tableIds = context.getTableIds(links.getFirst().replica.keyspace.keyspaceId);
+            return new Pull(this, links, seal, createRecentScope(links, purpose, tableIds, null));
+        }
+
+        Pull createPartitionPull(Link link, PartitionKey key) {
+            List<Link> links = List.of(link);
+            return new Pull(this, links, 0, createRecentScope(links, Purpose.READ_REPAIR, List.of(key.tableId()), key));
+        }
+
+        /** Pulls whatever differs in one table, at any stamp. */
+        Pull createAuditPull(List<Link> links, int tableId, TransferScope.Garbage garbage) {
+            long[] minStamps = collect(links, _ -> Convergence.NO_WATERMARK);
+            var scope = new TransferScope(Purpose.AUDIT, List.of(tableId), getRanges(links), minStamps, null, garbage);
+            return new Pull(this, links, 0, scope);
+        }
+    }
+
+    private final Factory factory;
     private final ConvergenceContext context;
     /** Ascending by range. */
     private final List<Link> links;
 
     private final PullRequest request;
-    private final long sourceBootId;
+    private final Peer source;
+    private final long incarnationChangeCount;
     private List<Link> thirdPartyLinks = List.of();
     private boolean isImporting;
+    private long witnessedPosition = -1;
     private @Nullable TransferReceiver receiver;
 
-    private Pull(ConvergenceContext context, List<Link> links, long seal, TransferScope scope) {
-        this.context = context;
+    private Pull(Factory factory, List<Link> links, long seal, TransferScope scope) {
+        this.factory = factory;
+        context = factory.context();
         this.links = links;
-        sourceBootId = links.getFirst().peer.lastSeenBootId;
+        source = links.getFirst().peer;
+        incarnationChangeCount = source.incarnationChangeCount;
         boolean isAudit = scope.purpose() == Purpose.AUDIT;
         boolean advancesLinks = !isAudit && scope.partition() == null;
         request = new PullRequest(
                 links.getFirst().replica.keyspace.keyspaceId,
                 context.getSchemaEpoch(),
                 seal,
+                factory.table().getIncarnation(),
                 scope,
                 collect(links, link -> link.replica.replicaSet.version()),
                 collect(links, link -> link.syncedStamp),
                 collect(links, link -> isAudit ? Link.NO_TOKEN : link.pulledImportToken),
                 collect(links, link -> advancesLinks ? link.replica.getMaxSourceWatermark() : Long.MAX_VALUE));
-    }
-
-    /** Pulls what the replicas may lack. Nothing at or below their completeStamp is sent, so no purge is undone. */
-    static Pull ofRanges(ConvergenceContext context, List<Link> links, Purpose purpose, long seal) {
-        List<Integer> tableIds = context.getTableIds(links.getFirst().replica.keyspace.keyspaceId);
-        return new Pull(context, links, seal, createRecentScope(links, purpose, tableIds, null));
-    }
-
-    static Pull ofPartition(ConvergenceContext context, Link link, PartitionKey key) {
-        List<Link> links = List.of(link);
-        return new Pull(context, links, 0, createRecentScope(links, Purpose.READ_REPAIR, List.of(key.tableId()), key));
-    }
-
-    /** Pulls whatever differs in one table, at any stamp. */
-    static Pull ofAudit(ConvergenceContext context, List<Link> links, int tableId, TransferScope.Garbage garbage) {
-        long[] minStamps = collect(links, _ -> Convergence.NO_WATERMARK);
-        var scope = new TransferScope(Purpose.AUDIT, List.of(tableId), getRanges(links), minStamps, null, garbage);
-        return new Pull(context, links, 0, scope);
     }
 
     /**
@@ -76,7 +85,7 @@ final class Pull {
         links.forEach(link -> link.replica.pinnedWatermarks.addLong(link.replica.durableWatermark));
         long timeoutNanos = context.settings().transfer().timeout().toNanos();
         return context.rpc()
-                .call(links.getFirst().peer.endpoint, PullProtocol.OPEN, request, timeoutNanos)
+                .call(source.endpoint, PullProtocol.OPEN, request, timeoutNanos)
                 .thenCompose(response -> {
                     openListener.accept(response);
                     return receiveRows(response).thenApply(_ -> response);
@@ -106,13 +115,14 @@ final class Pull {
 
     private CompletableFuture<Void> receiveRows(PullResponse response) {
         TransferScope scope = request.scope().withMinStamps(response.minStamps());
+        ImportGuard guard = position -> checkImport(response.position().withPosition(position));
         RowBatch rows = response.rows();
         if (rows != null) {
-            return TransferReceiver.applyBatch(context.transfer(), scope, rows, this::beginImport);
+            return TransferReceiver.applyBatch(
+                    context.transfer(), scope, rows, response.position().position(), guard);
         }
         OpenedSession session = Objects.requireNonNull(response.session(), "a response has rows or a session");
-        receiver = new TransferReceiver(
-                context.transfer(), links.getFirst().peer.endpoint, scope, session, this::beginImport);
+        receiver = new TransferReceiver(context.transfer(), source.endpoint, scope, session, guard);
         return receiver.run();
     }
 
@@ -122,16 +132,35 @@ final class Pull {
         }
     }
 
-    private void beginImport() {
+    private boolean hasIncarnationChanged() {
+        return source.incarnationChangeCount != incarnationChangeCount;
+    }
+
+    /**
+     * Rounds take a row to the other replicas only from one that admitted it. A source that loses an imported row must
+     * therefore notice that and recover the row from here, or else the row must be refused.
+     */
+    private void checkImport(Witness sourcePosition) {
         checkLinks();
-        // The source may have lost these rows since, and no round would then take them to the other replicas.
-        if (links.getFirst().peer.lastSeenBootId != sourceBootId) {
-            throw new TransferException("the source restarted during the transfer");
+        if (hasIncarnationChanged()) {
+            throw new TransferException("the source restarted or began a rebuild during the transfer");
         }
-        if (isImporting) {
-            return;
+        if (sourcePosition.position() > witnessedPosition) {
+            if (!source.advanceWitness(sourcePosition)) {
+                throw new TransferException("no round has witnessed the start of the source yet");
+            }
+            witnessedPosition = sourcePosition.position();
+            // The rows follow in the log, so they fail if this does.
+            var _ = factory.store().saveWitnesses(factory.table());
         }
+        if (!isImporting) {
+            beginImport();
+        }
+    }
+
+    private void beginImport() {
         isImporting = true;
+        source.imports.recordStart();
         thirdPartyLinks = links.stream()
                 .flatMap(link -> link.replica.links.stream().filter(other -> !other.equals(link)))
                 .toList();
@@ -140,6 +169,9 @@ final class Pull {
     }
 
     private void release(long[] pins) {
+        if (isImporting) {
+            source.imports.recordEnd(hasIncarnationChanged());
+        }
         for (Link link : thirdPartyLinks) {
             link.runningThirdPartyImportCount--;
             link.importToken = context.getRandom().nextLong();

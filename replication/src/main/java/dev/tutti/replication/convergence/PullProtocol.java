@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The messages that begin a transfer. Arrays are indexed like the scope's ranges. */
 final class PullProtocol {
     /**
+     * @param incarnation the receiver's; see {@link ReplicaTable#getIncarnation}
      * @param scope its minStamps are those up to which the receiver is complete
      * @param syncedStamps the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
@@ -20,6 +21,7 @@ final class PullProtocol {
             int keyspaceId,
             long schemaEpoch,
             long seal,
+            long incarnation,
             TransferScope scope,
             long[] versions,
             long[] syncedStamps,
@@ -30,6 +32,7 @@ final class PullProtocol {
      * The source's state at the moment of its scan. Exactly one of session and rows is set.
      *
      * @param stamp the source had sealed this stamp, and totals count its writes up to it
+     * @param position the source's durable position after it read rows
      * @param rows the whole answer, for a small partition
      */
     record PullResponse(
@@ -40,6 +43,7 @@ final class PullProtocol {
             long[] completeStamps,
             long[] importTokens,
             List<PurgeRules.TimestampFloor> timestampFloors,
+            Witness position,
             @Nullable OpenedSession session,
             @Nullable RowBatch rows) {}
 

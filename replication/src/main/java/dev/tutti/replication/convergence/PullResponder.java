@@ -33,13 +33,20 @@ final class PullResponder {
     private final ReplicaTable table;
     private final Sealer sealer;
     private final PurgeRules purgeRules;
+    private final RollbackDetector rollbacks;
     private final TransferSource transferSource;
 
-    PullResponder(ConvergenceContext context, ReplicaTable table, Sealer sealer, PurgeRules purgeRules) {
+    PullResponder(
+            ConvergenceContext context,
+            ReplicaTable table,
+            Sealer sealer,
+            PurgeRules purgeRules,
+            RollbackDetector rollbacks) {
         this.context = context;
         this.table = table;
         this.sealer = sealer;
         this.purgeRules = purgeRules;
+        this.rollbacks = rollbacks;
 
         transferSource = new TransferSource(context.transfer());
     }
@@ -50,6 +57,15 @@ final class PullResponder {
     }
 
     private CompletableFuture<PullResponse> open(Endpoint sender, PullRequest request) {
+        Peer peer = table.getPeer(sender);
+        if (peer != null) {
+            peer.recordIncarnation(request.incarnation());
+            // Their rows may be ones that the sender has lost, and would become visible after the scan.
+            if (peer.imports.hasStale()) {
+                return CompletableFuture.failedFuture(new TransferException(
+                        "imports from an earlier incarnation of " + sender + " are still running"));
+            }
+        }
         if (request.scope().partition() != null) {
             return CompletableFuture.completedFuture(request).thenCompose(_ -> new Offer(sender, request).open());
         }
@@ -117,6 +133,7 @@ final class PullResponder {
                     links.stream().mapToLong(link -> link.replica.completeStamp).toArray(),
                     links.stream().mapToLong(Link::getImportToken).toArray(),
                     coversKeyspace(scope) ? purgeRules.getTimestampFloors() : List.of(),
+                    rollbacks.getDurablePosition(),
                     null,
                     null);
         }
@@ -190,6 +207,7 @@ final class PullResponder {
                     state.completeStamps(),
                     state.importTokens(),
                     state.timestampFloors(),
+                    rollbacks.getDurablePosition(),
                     session,
                     rows);
         }

@@ -46,6 +46,7 @@ final class PullScheduler {
 
     private final ConvergenceContext context;
 
+    private final Pull.Factory pullFactory;
     private final Sealer sealer;
     private final PurgeRules purgeRules;
     private final FillProgress fillProgress;
@@ -55,12 +56,14 @@ final class PullScheduler {
 
     PullScheduler(
             ConvergenceContext context,
+            Pull.Factory pullFactory,
             Sealer sealer,
             PurgeRules purgeRules,
             FillProgress fillProgress,
             Runnable progressListener) {
         this.context = context;
 
+        this.pullFactory = pullFactory;
         this.sealer = sealer;
         this.purgeRules = purgeRules;
         this.fillProgress = fillProgress;
@@ -175,7 +178,7 @@ final class PullScheduler {
 
     private void startPull(LaneKind kind, Lane lane, List<Link> links) {
         Peer peer = links.getFirst().peer;
-        var pull = Pull.ofRanges(context, links, choosePurpose(kind, links), sealer.getDurableSeal());
+        var pull = pullFactory.createRangePull(links, choosePurpose(kind, links), sealer.getDurableSeal());
         var localTotals = new Long[links.size()];
         lane.runningPulls.add(pull);
         peer.runningPullCount++;

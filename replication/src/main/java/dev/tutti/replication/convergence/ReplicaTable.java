@@ -34,14 +34,24 @@ final class ReplicaTable {
     private @Nullable KeyspaceReplicas[] keyspacesById = new KeyspaceReplicas[0];
     private List<KeyspaceReplicas> keyspaces = List.of();
     private List<RangeReplica> replicas = List.of();
+    private long incarnation;
 
     ReplicaTable(ConvergenceContext context) {
         this.context = context;
         nodeId = context.cluster().getLocalNodeId();
         NodeInfo node = context.getMetadata().getNode(nodeId);
         shardCount = node == null ? 1 : node.shardCount();
+        incarnation = context.getRandom().nextLong();
         bootNanos = context.getNowNanos();
         bootWallMicros = context.loop().getClock().getWallMicros();
+    }
+
+    /**
+     * Returns a random id that changes whenever this shard may have lost rows: at every start and every rebuild. Rounds
+     * and pulls carry it, so that no peer imports a lost row after this shard has asked that peer for its rows.
+     */
+    long getIncarnation() {
+        return incarnation;
     }
 
     long getBootNanos() {
@@ -142,6 +152,7 @@ final class ReplicaTable {
             resetLinks(replica);
         }
         if (!selected.isEmpty()) {
+            incarnation = context.getRandom().nextLong();
             LOGGER.warn(
                     "Shard {} rebuilds {} ranges, because {}",
                     context.rpc().getLocalEndpoint(),

@@ -39,7 +39,7 @@ final class RoundResponder {
             Peer peer = table.getPeer(sender);
             if (peer != null) {
                 peer.isRepairing = request.isRepairing();
-                peer.lastSeenBootId = request.position().bootId();
+                peer.recordIncarnation(request.incarnation());
             }
             if (peer != null
                     && (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable)) {
@@ -73,8 +73,9 @@ final class RoundResponder {
 
         Witness position = rollbacks.getDurablePosition();
         var disk = peer == null
-                ? new DiskEvidence(position, null, false, null)
-                : new DiskEvidence(position, peer.witness, peer.hasCheckedDisk, peer.firstSeenBootId);
+                ? new DiskEvidence(table.getIncarnation(), position, null, false, null)
+                : new DiskEvidence(
+                        table.getIncarnation(), position, peer.witness, peer.hasCheckedDisk, peer.firstSeenBootId);
         var times = new Times(
                 context.loop().getClock().getWallMicros(),
                 context.sealClock().getEstimateMicros(),

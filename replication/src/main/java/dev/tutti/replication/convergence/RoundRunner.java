@@ -122,6 +122,7 @@ final class RoundRunner {
     private CompletableFuture<Void> runPages(Peer peer, long firstReplicaId) {
         var request = new RoundRequest(
                 sealer.getDurableSeal(),
+                table.getIncarnation(),
                 rollbacks.getDurablePosition(),
                 peer.needsReturnRound,
                 waiters.isRepairRequested(),
@@ -150,6 +151,7 @@ final class RoundRunner {
             peer.lastFailure = "";
             peer.setReachable(true, context.getNowNanos());
         }
+        peer.recordIncarnation(response.disk().incarnation());
         recordWitness(peer, response.disk());
         if (!peer.hasCheckedDisk) {
             return checkDisk(peer, response.disk()).thenRun(() -> {
@@ -176,7 +178,7 @@ final class RoundRunner {
 
     private static void recordWitness(Peer peer, DiskEvidence disk) {
         Witness position = disk.position();
-        peer.lastSeenBootId = position.bootId();
+
         if (!peer.advanceWitness(position) && (peer.witness == null || disk.hasCheckedDisk())) {
             peer.witness = position;
         }

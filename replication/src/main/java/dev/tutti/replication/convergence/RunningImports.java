@@ -1,8 +1,9 @@
 package dev.tutti.replication.convergence;
 
 /**
- * Counts the transfers whose rows may still become visible in one range. It outlives the range's replica, since rows
- * already handed to storage cannot be recalled when the range moves. Confined to the shard's event loop.
+ * Counts the transfers into one range, or from one peer, whose rows may still become visible. Rows already handed to
+ * storage cannot be recalled, so that of a range outlives the range's replica.
+ * Confined to the shard's event loop.
  */
 final class RunningImports {
     private int count;
@@ -18,7 +19,7 @@ final class RunningImports {
         staleCount -= isStale ? 1 : 0;
     }
 
-    /** Records that the links over which the running imports began have been replaced. */
+    /** Records that the links or the incarnation from which the running imports began have been replaced. */
     void markAllStale() {
         staleCount = count;
     }

@@ -154,6 +154,10 @@ final class StateStore {
                         : CompletableFuture.completedFuture(null));
     }
 
+    CompletableFuture<Void> saveWitnesses(ReplicaTable table) {
+        return putIfChanged(WITNESSES_KEY, collectWitnesses(table));
+    }
+
     private CompletableFuture<Void> write(ReplicaTable table, Capture capture) {
         saveCount++;
         var puts = new ArrayList<CompletableFuture<Void>>();
@@ -169,7 +173,7 @@ final class StateStore {
             var state = new KeyspaceState(replicas, keyspace.obsoleteRanges.toByteArray());
             puts.add(putIfChanged(KEYSPACE_PREFIX + keyspace.keyspaceId, state));
         }
-        puts.add(putIfChanged(WITNESSES_KEY, collectWitnesses(table)));
+        puts.add(saveWitnesses(table));
         puts.add(storage.awaitDurable());
         return Futures.collect(puts).thenRun(capture::publishStamps);
     }

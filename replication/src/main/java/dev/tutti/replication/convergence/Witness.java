@@ -6,4 +6,8 @@ package dev.tutti.replication.convergence;
  * @param bootNumber ascends with the starts of the peer's disk; it repeats after a rollback until that is detected
  * @param bootId random per start
  */
-record Witness(long bootNumber, long bootId, long position) {}
+record Witness(long bootNumber, long bootId, long position) {
+    Witness withPosition(long newPosition) {
+        return new Witness(bootNumber, bootId, newPosition);
+    }
+}

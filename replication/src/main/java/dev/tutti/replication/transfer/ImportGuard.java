@@ -5,7 +5,8 @@ public interface ImportGuard {
     /**
      * Called in each task that hands received rows to storage to be made visible.
      *
+     * @param sourcePosition a durable log position of the source that covers the rows
      * @throws TransferException if the rows may no longer be applied
      */
-    void checkImport();
+    void checkImport(long sourcePosition);
 }

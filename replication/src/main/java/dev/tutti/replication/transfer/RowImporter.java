@@ -26,6 +26,7 @@ final class RowImporter implements WriteCallback {
     private @Nullable Ingest ingest;
     private long ingestBytes;
     private long receivedBytes;
+    private long sourcePosition;
     private @Nullable Mutation refusedWrite;
     private @Nullable IOException writeFailure;
 
@@ -35,11 +36,15 @@ final class RowImporter implements WriteCallback {
         this.guard = guard;
     }
 
-    /** @param endsInsidePartition whether the next batch may continue this one's last partition */
-    CompletableFuture<Void> apply(RowBatch batch, boolean endsInsidePartition) {
+    /**
+     * @param batchPosition the source's durable log position after it read batch
+     * @param endsInsidePartition whether the next batch may continue this one's last partition
+     */
+    CompletableFuture<Void> apply(RowBatch batch, long batchPosition, boolean endsInsidePartition) {
         if (batch.rowCount() == 0) {
             return CompletableFuture.completedFuture(null);
         }
+        sourcePosition = batchPosition;
         context.counters().receivedRowCount += batch.rowCount();
         receivedBytes += batch.sizeBytes();
         if (ingest == null && !endsInsidePartition && fitsLog(batch)) {
@@ -91,10 +96,13 @@ final class RowImporter implements WriteCallback {
         if (file == null) {
             return CompletableFuture.completedFuture(null);
         }
-        guard.checkImport();
-        ingest = null;
-        ingestBytes = 0;
-        return file.commit();
+        guard.checkImport(sourcePosition);
+        // A file bypasses the log, and must not become durable before what the guard has logged.
+        return context.storage().awaitDurable().thenCompose(_ -> {
+            ingest = null;
+            ingestBytes = 0;
+            return file.commit();
+        });
     }
 
     private static Ingest appendPartitions(Ingest file, RowBatch batch) throws IOException {
@@ -118,7 +126,7 @@ final class RowImporter implements WriteCallback {
 
     /** Returns whether storage refused a write, which is then retried until deadlineNanos. */
     private boolean writeSlice(ByteReader input, long deadlineNanos) {
-        guard.checkImport();
+        guard.checkImport(sourcePosition);
         for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
             Mutation mutation = refusedWrite != null ? refusedWrite : Mutation.readFrom(input);
             WriteAdmission admission = context.storage().write(mutation, this);

@@ -16,10 +16,18 @@ final class TransferProtocol {
     /**
      * @param rows the compressed bytes may be only the first part
      * @param compressedBytes the size of all parts
+     * @param sourcePosition the durable log position of the source after it read the rows
      * @param next the summary of the following page, or null after the last
      */
     record PageResponse(
-            RowBatch rows, int compressedBytes, @Nullable PageSummary next) {}
+            RowBatch rows,
+            int compressedBytes,
+            long sourcePosition,
+            @Nullable PageSummary next) {
+        PageResponse withCompressed(byte[] compressed) {
+            return new PageResponse(rows.withCompressed(compressed), compressedBytes, sourcePosition, next);
+        }
+    }
 
     /** Asks for the part of the last response's compressed rows that starts at offset. */
     record PartRequest(long sessionId, int pageIndex, int offset) {}

@@ -50,10 +50,10 @@ public final class TransferReceiver {
 
     /** Applies rows that arrived without a session. The future completes like that of {@link #run}. */
     public static CompletableFuture<Void> applyBatch(
-            TransferContext context, TransferScope scope, RowBatch rows, ImportGuard guard) {
+            TransferContext context, TransferScope scope, RowBatch rows, long sourcePosition, ImportGuard guard) {
         var importer = new RowImporter(context, scope, guard);
         CompletableFuture<Void> result = CompletableFuture.completedFuture(rows)
-                .thenCompose(batch -> importer.apply(batch, false))
+                .thenCompose(batch -> importer.apply(batch, sourcePosition, false))
                 .thenCompose(_ -> importer.finish());
         return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
     }
@@ -141,8 +141,7 @@ public final class TransferReceiver {
                                         new PartRequest(sessionId, index, compressed.length()),
                                         getTimeoutNanos())
                                 .thenApply(part -> compressed.writeBytes(part).length() < first.compressedBytes()))
-                .thenApply(_ -> new PageResponse(
-                        first.rows().withCompressed(compressed.toByteArray()), first.compressedBytes(), first.next()));
+                .thenApply(_ -> first.withCompressed(compressed.toByteArray()));
     }
 
     /** Returns whether another page follows. */
@@ -152,7 +151,7 @@ public final class TransferReceiver {
         if (lostRows != null) {
             lostRows.countReceivedRows(response.rows(), page);
         }
-        runningImport = importer.apply(response.rows(), page.endsInsidePartition());
+        runningImport = importer.apply(response.rows(), response.sourcePosition(), page.endsInsidePartition());
         if (response.next() == null) {
             return false;
         }

@@ -11,11 +11,14 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the transfers that peers pull from this shard. Confined to the shard's event loop. */
 public final class TransferSource {
     /** The first page of a session that a {@link TransferReceiver} can now pull. */
     public record OpenedSession(long sessionId, PageSummary firstPage) {}
+
+    private record PageContent(RowBatch rows, @Nullable PageSummary next) {}
 
     private final TransferContext context;
     private final Map<Long, Session> sessions = new HashMap<>();
@@ -54,11 +57,7 @@ public final class TransferSource {
         Session session = sessions.get(request.sessionId());
         return session == null
                 ? CompletableFuture.failedFuture(new TransferException("the session has ended"))
-                : session.fetchPage(request)
-                        .thenApply(response -> new PageResponse(
-                                response.rows().withCompressed(copyPart(response, 0)),
-                                response.compressedBytes(),
-                                response.next()));
+                : session.fetchPage(request).thenApply(response -> response.withCompressed(copyPart(response, 0)));
     }
 
     private CompletableFuture<byte[]> fetchPart(PartRequest request) {
@@ -121,20 +120,22 @@ public final class TransferSource {
             lastResponse = runSlice(() -> {
                         RowBatch rows =
                                 page.selectRows(BitSet.valueOf(request.differingLeaves()), request.knownHashes());
-                        return new PageResponse(rows, rows.compressed().length, readsNextPage ? page.readNext() : null);
+                        return new PageContent(rows, readsNextPage ? page.readNext() : null);
                     })
-                    .thenApply(this::recordResponse);
+                    .thenApply(this::createResponse);
             return lastResponse;
         }
 
-        private PageResponse recordResponse(PageResponse response) {
-            if (response.rows().rowCount() > 0) {
-                context.counters().sentRowBytes += response.rows().compressed().length;
+        private PageResponse createResponse(PageContent content) {
+            int compressedBytes = content.rows().compressed().length;
+            if (content.rows().rowCount() > 0) {
+                context.counters().sentRowBytes += compressedBytes;
             }
-            if (response.next() != null) {
-                recordPage(response.next());
+            if (content.next() != null) {
+                recordPage(content.next());
             }
-            return response;
+            return new PageResponse(
+                    content.rows(), compressedBytes, context.storage().getDurablePosition(), content.next());
         }
 
         void recordPage(PageSummary summary) {

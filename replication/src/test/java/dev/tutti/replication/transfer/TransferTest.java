@@ -56,7 +56,7 @@ class TransferTest {
     void copiesEverythingToEmptyReceiverAsFiles() {
         writePartitions(sender, 2_000, _ -> true);
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).hasSize(2_000).isEqualTo(hashRows(sender));
         assertThat(receiver.storage().getStatistics().writeCount()).isZero();
@@ -69,7 +69,7 @@ class TransferTest {
         writePartitions(sender, rowCount, _ -> true);
         writePartitions(receiver, rowCount, index -> index >= missingCount);
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         long digestBytes =
                 sender.counters().getSentDigestBytes() + receiver.counters().getSentDigestBytes();
@@ -82,7 +82,7 @@ class TransferTest {
         writePartitions(sender, 2_000, _ -> true);
         writePartitions(receiver, 2_000, index -> index % 100 != 0);
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
         assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(20);
@@ -101,7 +101,7 @@ class TransferTest {
         }
         write(sender, List.of(createWrite(0, 777, 20)));
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
         assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(1);
@@ -115,7 +115,7 @@ class TransferTest {
                         .mapToObj(row -> createWrite(0, row, 10))
                         .toList());
 
-        CompletableFuture<Void> pull = pull(ALL_ATOMS, () -> {});
+        CompletableFuture<Void> pull = pull(ALL_ATOMS, _ -> {});
         simulation.runUntil(() -> {
             assertThat(hashRows(receiver).size()).isIn(0, 2_000);
             return pull.isDone();
@@ -130,7 +130,7 @@ class TransferTest {
         new Random(1).nextBytes(value);
         write(sender, List.of(createWrite(0, 0, 10, value)));
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).hasSize(1).isEqualTo(hashRows(sender));
     }
@@ -141,7 +141,7 @@ class TransferTest {
         var scope = new TransferScope(
                 Purpose.REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), ALL_ATOMS.minStamps(), null, null);
 
-        simulation.await(pull(scope, () -> {}));
+        simulation.await(pull(scope, _ -> {}));
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
         assertThat(receiver.storage().getStatistics().writeCount())
@@ -152,7 +152,7 @@ class TransferTest {
     void appliesEachRangesOwnLowerBound() {
         writePartitions(sender, 100, _ -> true);
 
-        simulation.await(pull(createScope(9, 10), () -> {}));
+        simulation.await(pull(createScope(9, 10), _ -> {}));
 
         long expectedCount = IntStream.range(0, 100)
                 .filter(index -> Tokens.getRange(createWrite(index, 0, 10).key().token(), RANGE_COUNT) == 0)
@@ -165,7 +165,7 @@ class TransferTest {
         writePartitions(sender, 10_000, index -> index < 5);
         writePartitions(receiver, 10_000, index -> index >= 5);
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).hasSize(10_000);
         assertThat(receiver.counters().getScannedBytes()).isLessThan(2_000 * VALUE_BYTES);
@@ -176,7 +176,7 @@ class TransferTest {
         writePartitions(sender, 1_000, _ -> true);
         simulation.getNetwork().setConditions(new NetworkConditions(0, 0.5, 0.5, Duration.ofMillis(50)));
 
-        simulation.await(pull(ALL_ATOMS, () -> {}));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
     }
@@ -185,7 +185,7 @@ class TransferTest {
     void exposesNothingThatGuardRefuses() {
         writePartitions(sender, 200, _ -> true);
 
-        CompletableFuture<Void> pull = pull(ALL_ATOMS, () -> {
+        CompletableFuture<Void> pull = pull(ALL_ATOMS, _ -> {
             throw new TransferException("refused");
         });
         simulation.runUntil(pull::isDone);
@@ -241,7 +241,7 @@ class TransferTest {
     }
 
     private void write(TransferContext shard, List<Mutation> mutations) {
-        var callback = new RowImporter(shard, ALL_ATOMS, () -> {});
+        var callback = new RowImporter(shard, ALL_ATOMS, _ -> {});
         simulation.await(Futures.callOn(shard.loop(), () -> {
             mutations.forEach(mutation -> shard.storage().write(mutation, callback));
             return callback.finish();

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -29,6 +30,7 @@ final class CopyLossFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopyLossFaults.class);
     private static final long POLL_INTERVAL_NANOS = 200_000_000;
     private static final String LOG_SUFFIX = ".wal";
+    private static final String SORTED_FILE_SUFFIX = ".sst";
     private static final int MAX_LOG_FLIP_COUNT = 32;
     private static final int MAX_BACKUP_COUNT = 3;
 
@@ -85,6 +87,40 @@ final class CopyLossFaults {
         });
     }
 
+    /** Loses rows that only their source has, by a rollback or by damage, while pages with them are under way. */
+    void loseRowsInTransit(SelectiveNetworkFaults network) {
+        boolean isRollback = corruptNode == null && random.nextBoolean();
+        (isRollback ? drawVictim() : selectCorruptNode().filter(SimulatedNode::isServing)).ifPresent(node -> {
+            SimulatedDisk.Image image = isRollback ? node.getMachine().getDisk().createImage() : null;
+            Runnable endStall = network.stallPagesFrom(node);
+            timer.runLater(() -> {
+                if (image != null) {
+                    restoreImage(node, image);
+                    endStall.run();
+                } else {
+                    var _ = damageSortedFiles(node).whenComplete((_, _) -> endStall.run());
+                }
+            });
+        });
+    }
+
+    /** Damages recent rows, and has the node find that while it runs. */
+    private CompletableFuture<?> damageSortedFiles(SimulatedNode node) {
+        if (!node.isServing()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return node.call(dataNode -> dataNode.flush().thenCompose(_ -> {
+            listFiles(node, SORTED_FILE_SUFFIX).forEach(file -> flipBit(node, List.of(file)));
+            return dataNode.compact();
+        }));
+    }
+
+    private static List<Path> listFiles(SimulatedNode node, String suffix) {
+        return node.getMachine().getDisk().listFiles().stream()
+                .filter(file -> file.toString().endsWith(suffix))
+                .toList();
+    }
+
     /** Copies a disk for {@link #restoreBackup}. Other copies may be lost and rebuilt, and ranges move, until then. */
     void backUpDisk() {
         cluster.drawNode(node -> node.isServing() && !node.isLeaving() && backups.size() < MAX_BACKUP_COUNT)
@@ -123,9 +159,7 @@ final class CopyLossFaults {
     /** Damages the log and restarts the node, since a log is read only then, and a flush soon discards it. */
     void damageLog() {
         selectCorruptNode().ifPresent(node -> {
-            List<Path> segments = node.getMachine().getDisk().listFiles().stream()
-                    .filter(file -> file.toString().endsWith(LOG_SUFFIX))
-                    .toList();
+            List<Path> segments = listFiles(node, LOG_SUFFIX);
             for (int count = random.nextInt(MAX_LOG_FLIP_COUNT); count >= 0; count--) {
                 flipBit(node, segments);
             }

@@ -79,6 +79,7 @@ public final class FaultSchedule {
             });
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
+            enableSome(() -> losses.loseRowsInTransit(selective));
         }
         scheduleFault();
     }

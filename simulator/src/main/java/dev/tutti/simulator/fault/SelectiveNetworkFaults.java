@@ -1,6 +1,7 @@
 package dev.tutti.simulator.fault;
 
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.replication.convergence.ConvergenceSettings;
@@ -63,6 +64,8 @@ final class SelectiveNetworkFaults {
         }
     }
 
+    private record Stall(String source, Duration maxDelay) {}
+
     private record Call(Endpoint caller, long id) {}
 
     private final SimulatedCluster cluster;
@@ -70,6 +73,7 @@ final class SelectiveNetworkFaults {
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<Rule> rules = new ArrayList<>();
+    private final List<Stall> stalls = new ArrayList<>();
     private final Map<Call, String> methodsByCall = new HashMap<>();
 
     SelectiveNetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
@@ -128,14 +132,35 @@ final class SelectiveNetworkFaults {
 
     /** Delays the pages of transfers into node by most of their timeout, until the run heals. */
     void delayTransfers(SimulatedNode node) {
-        Duration timeout =
-                cluster.getLayout().settings().convergence().transfer().timeout();
+        Duration timeout = getTransferTimeout();
         applyUntilHealed(new Rule(
                 Traffic.TRANSFERS,
                 cluster.drawAddresses(1),
                 List.of(node.getAddress()),
                 timeout.dividedBy(2),
                 timeout));
+    }
+
+    /**
+     * Makes node the only holder of the writes that it coordinates, and delays the pages that it serves by up to their
+     * timeout. Its round requests are also repeated that late.
+     *
+     * @return the action that ends the fault; messages that are delayed by then stay so
+     */
+    Runnable stallPagesFrom(SimulatedNode node) {
+        var stall = new Stall(node.getAddress(), getTransferTimeout());
+        Rule rule = Rule.drop(Traffic.WRITES, List.of(node.getAddress()), cluster.drawAddresses(1));
+        LOGGER.info("applying {}", stall);
+        stalls.add(stall);
+        rules.add(rule);
+        return () -> {
+            stalls.remove(stall);
+            rules.remove(rule);
+        };
+    }
+
+    private Duration getTransferTimeout() {
+        return cluster.getLayout().settings().convergence().transfer().timeout();
     }
 
     private void applyUntilHealed(Rule rule) {
@@ -178,14 +203,28 @@ final class SelectiveNetworkFaults {
         };
     }
 
+    private void deliverLater(Message message, Duration minDelay, Duration maxDelay) {
+        long delayNanos = random.nextLong(minDelay.toNanos(), maxDelay.toNanos());
+        cluster.getSimulation().schedule(delayNanos, () -> network.deliver(message));
+    }
+
     private boolean intercept(Message message) {
-        Traffic traffic = Traffic.of(message, findRpcMethod(message));
+        String rpcMethod = findRpcMethod(message);
+        for (Stall stall : stalls) {
+            boolean isPage = message.type() == MessageType.RPC_RESPONSE && rpcMethod.equals("transfer.page");
+            if (message.sender().address().equals(stall.source())
+                    && (isPage || message.getRpcMethod().equals("round"))) {
+                deliverLater(message, Duration.ZERO, stall.maxDelay());
+                if (isPage) {
+                    return true;
+                }
+            }
+        }
+        Traffic traffic = Traffic.of(message, rpcMethod);
         for (Rule rule : rules) {
             if (rule.matches(message, traffic)) {
                 if (rule.maxDelay().isPositive()) {
-                    long delayNanos = random.nextLong(
-                            rule.minDelay().toNanos(), rule.maxDelay().toNanos());
-                    cluster.getSimulation().schedule(delayNanos, () -> network.deliver(message));
+                    deliverLater(message, rule.minDelay(), rule.maxDelay());
                 }
                 return true;
             }

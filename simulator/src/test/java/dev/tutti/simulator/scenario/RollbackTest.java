@@ -30,8 +30,8 @@ class RollbackTest {
         first.start();
         scenario.converge();
 
-        assertThat(countRebuiltRanges(first)).isZero();
-        assertThat(countRebuiltRanges(second)).isPositive();
+        assertThat(scenario.countRebuiltRanges(first)).isZero();
+        assertThat(scenario.countRebuiltRanges(second)).isPositive();
         scenario.requireAllCopies(key, 1);
     }
 
@@ -47,21 +47,12 @@ class RollbackTest {
         restore(first, laterImage);
         scenario.converge();
 
-        assertThat(countRebuiltRanges(first)).isPositive();
+        assertThat(scenario.countRebuiltRanges(first)).isPositive();
     }
 
     private static void restore(SimulatedNode node, SimulatedDisk.Image image) {
         node.getMachine().losePower();
         node.getMachine().getDisk().restore(image);
         node.start();
-    }
-
-    private static long countRebuiltRanges(SimulatedNode node) {
-        return node.getDataNode()
-                .getShard(0)
-                .convergence()
-                .getStatus()
-                .counters()
-                .rebuiltRangeCount();
     }
 }

@@ -155,6 +155,15 @@ final class Scenario {
         }
     }
 
+    long countRebuiltRanges(SimulatedNode node) {
+        return node.getDataNode()
+                .getShard(0)
+                .convergence()
+                .getStatus()
+                .counters()
+                .rebuiltRangeCount();
+    }
+
     void flush(SimulatedNode node) {
         simulation.await(node.call(DataNode::flush));
     }

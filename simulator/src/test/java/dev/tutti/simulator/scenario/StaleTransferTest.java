@@ -7,6 +7,7 @@ import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
+import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.transfer.TransferSettings;
@@ -20,38 +21,110 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A page of rows that arrives after its source has lost them and has been rebuilt. */
+/** Transfers of a write that their source then loses, and that no other replica has. */
 class StaleTransferTest {
+    private static final Duration REBUILD_DURATION = Duration.ofSeconds(5);
+
     private final Scenario scenario = new Scenario(1, createLayout());
+    private final SimulatedNetwork network = scenario.simulation.getNetwork();
     private final SimulatedNode source = scenario.getNode(0);
     private final SimulatedNode receiver = scenario.getNode(1);
+    private final PartitionKey key = scenario.createKey(0);
+    private final SimulatedDisk.Image image = source.getMachine().getDisk().createImage();
     private final Set<Long> pageCallIds = new HashSet<>();
     private final List<Message> heldPages = new ArrayList<>();
+    private final List<Message> roundRequests = new ArrayList<>();
 
     @Test
     void refusesRowsThatSourceSentBeforeItsRollback() {
-        PartitionKey key = scenario.createKey(0);
-        SimulatedNetwork network = scenario.simulation.getNetwork();
-        SimulatedDisk.Image image = source.getMachine().getDisk().createImage();
-        scenario.writeOnlyTo(List.of(source), key, scenario.createValue(0, 1));
-        network.setDropFilter(this::intercept);
-        scenario.simulation.runFor(Duration.ofSeconds(2));
-        assertThat(heldPages).isNotEmpty();
+        holdPagesOfSingleCopy();
 
-        source.getMachine().losePower();
-        source.getMachine().getDisk().restore(image);
-        network.setDropFilter(_ -> false);
-        source.start();
-        scenario.simulation.runFor(Duration.ofSeconds(5));
+        rollBackSource();
         heldPages.forEach(network::deliver);
         scenario.converge();
 
         scenario.requireAllCopies(key);
     }
 
+    @Test
+    void refusesRowsAfterDelayedRoundRequestOfEarlierStart() {
+        holdPagesOfSingleCopy();
+        assertThat(roundRequests).isNotEmpty();
+
+        rollBackSource();
+        network.setDropFilter(message -> message.getRpcMethod().equals("round"));
+        scenario.simulation.runFor(Duration.ofMillis(10));
+        network.deliver(roundRequests.getLast());
+        heldPages.forEach(network::deliver);
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        network.setDropFilter(_ -> false);
+        scenario.converge();
+
+        scenario.requireAllCopies(key);
+    }
+
+    @Test
+    void refusesRowsThatSourceSentBeforeItsRebuildWithoutRestart() {
+        holdPagesOfSingleCopy();
+
+        scenario.flush(source);
+        SimulatedDisk disk = source.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .forEach(file -> disk.flipBit(file, 0));
+        scenario.simulation.runFor(Duration.ofMillis(10));
+        var _ = source.call(DataNode::compact);
+        scenario.simulation.runFor(Duration.ofMillis(100));
+        network.setDropFilter(_ -> false);
+        scenario.simulation.runFor(REBUILD_DURATION);
+        assertThat(scenario.countRebuiltRanges(source)).isPositive();
+        heldPages.forEach(network::deliver);
+        scenario.converge();
+
+        scenario.requireAllCopies(key);
+    }
+
+    @Test
+    void detectsRollbackThatOnlyReadRepairWitnessed() {
+        scenario.pauseRepair();
+        SimulatedDisk.Image unwitnessedImage = source.getMachine().getDisk().createImage();
+        scenario.writeOnlyTo(List.of(source), key, scenario.createValue(0, 1));
+        assertThat(scenario.readFrom(List.of(source, receiver), key)).containsExactly(1);
+
+        source.getMachine().losePower();
+        source.getMachine().getDisk().restore(unwitnessedImage);
+        scenario.resumeRepair();
+        scenario.simulation.runFor(REBUILD_DURATION);
+        source.start();
+        scenario.simulation.runUntil(source::isServing);
+        scenario.converge();
+
+        scenario.requireAllCopies(key, 1);
+    }
+
+    private void holdPagesOfSingleCopy() {
+        scenario.writeOnlyTo(List.of(source), key, scenario.createValue(0, 1));
+        network.setDropFilter(this::intercept);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(heldPages).isNotEmpty();
+    }
+
+    private void rollBackSource() {
+        source.getMachine().losePower();
+        source.getMachine().getDisk().restore(image);
+        network.setDropFilter(_ -> false);
+        source.start();
+        scenario.simulation.runFor(REBUILD_DURATION);
+    }
+
     /** Holds the pages for receiver, and keeps the write from every other replica. */
     private boolean intercept(Message message) {
         String method = message.getRpcMethod();
+        if (method.equals("round")
+                && message.sender().address().equals(source.getAddress())
+                && message.target().address().equals(receiver.getAddress())) {
+            roundRequests.add(message);
+        }
         if (method.equals("transfer.page") && message.sender().address().equals(receiver.getAddress())) {
             pageCallIds.add(message.getRpcCallId());
             return false;
