@@ -2,7 +2,6 @@ package dev.tutti.server;
 
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
@@ -24,7 +23,6 @@ import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -44,9 +42,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
-
-    private static final Duration TRAFFIC_TIMEOUT = Duration.ofSeconds(1);
-    private static final Duration TRAFFIC_SAMPLE_PERIOD = Duration.ofMillis(500);
 
     /**
      * Closing a connection fails the requests that are on their way. Drivers react to the announcement within about a
@@ -239,11 +234,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         });
         // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
         if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && WarmUp.isEnabled(configuration)) {
-            var _ = WarmUp.run(
-                    configuration,
-                    measureReplicaLoad(services.dataNode()),
-                    dataDirectory.getPath().resolve("warm-up"),
-                    () -> stopSignal.isRaised() || state != NodeState.STARTING);
+            warmUp(monitor);
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
@@ -257,28 +248,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    /** Returns the replica operations per second. Peers send none until they have learned that this node is back. */
-    private double measureReplicaLoad(DataNode dataNode) {
-        ClusterMetadata metadata = dataNode.getCluster().getMetadata();
-        if (metadata.getNodes().size() == 1
-                || metadata.getTables().isEmpty()
-                || !stopSignal.waitUntil(TRAFFIC_TIMEOUT, () -> countReplicaOperations(dataNode) > 0)) {
-            return 0;
+    private void warmUp(NodeMonitor monitor) {
+        CompletableFuture<Long> requestRate = monitor.estimateRequestRate();
+        if (stopSignal.awaitCompletion(requestRate)) {
+            var _ = WarmUp.run(
+                    configuration,
+                    requestRate.join(),
+                    dataDirectory.getPath().resolve("warm-up"),
+                    () -> stopSignal.isRaised() || state != NodeState.STARTING);
         }
-        long initialCount = countReplicaOperations(dataNode);
-        var _ = stopSignal.sleep(TRAFFIC_SAMPLE_PERIOD);
-        return (countReplicaOperations(dataNode) - initialCount) * 1e3 / TRAFFIC_SAMPLE_PERIOD.toMillis();
-    }
-
-    private static long countReplicaOperations(DataNode dataNode) {
-        return dataNode
-                .getStatus()
-                .completeOnTimeout(List.of(), TRAFFIC_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .join()
-                .stream()
-                .mapToLong(
-                        shard -> shard.storage().writeCount() + shard.storage().readCount())
-                .sum();
     }
 
     private synchronized void openClientPort(Services services) throws IOException {

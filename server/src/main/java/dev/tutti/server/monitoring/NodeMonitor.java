@@ -13,10 +13,13 @@ import dev.tutti.server.api.NodeState;
 import dev.tutti.server.api.RequestReport;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the questions of operators about this node and its cluster. Thread-safe; it works on the control loop. */
@@ -31,6 +34,8 @@ public final class NodeMonitor {
 
         Optional<Instant> getCertificateExpiry();
     }
+
+    private static final int SAMPLED_PEER_COUNT = 3;
 
     private final EventLoop loop;
     private final DataNode node;
@@ -76,6 +81,29 @@ public final class NodeMonitor {
 
     public CompletableFuture<NodeHistory> getHistory() {
         return CompletableFuture.supplyAsync(() -> history.getHistory(System.nanoTime()), loop);
+    }
+
+    /**
+     * Returns the statements per second that this node can expect, from the busiest of a few random serving nodes. Zero
+     * if none answers.
+     */
+    public CompletableFuture<Long> estimateRequestRate() {
+        return node.getCluster()
+                .getStatus()
+                .thenComposeAsync(view -> collector.collectReports(sampleServingAddresses(view.members())), loop)
+                .thenApply(reports -> reports.values().stream()
+                        .mapToLong(NodeReport::requestsPerSecond)
+                        .max()
+                        .orElse(0));
+    }
+
+    private List<String> sampleServingAddresses(List<Member> members) {
+        List<String> addresses = members.stream()
+                .filter(member -> member.status() == NodeStatus.SERVING)
+                .map(Member::address)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(addresses, loop.getRandom());
+        return addresses.subList(0, Math.min(addresses.size(), SAMPLED_PEER_COUNT));
     }
 
     private void recordHistory() {

@@ -28,11 +28,11 @@ public final class WarmUp {
     /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
     private static final long MIN_REQUEST_COUNT = 50_000;
 
-    /** Below this rate of replica operations, a node keeps up cold. */
-    private static final double MIN_OPERATIONS_PER_SECOND = 200;
+    /** Below this rate of client requests, a node keeps up cold. */
+    private static final double MIN_REQUESTS_PER_SECOND = 200;
 
-    /** The rate of replica operations from which a warm-up may take all of its timeout. */
-    private static final double FULL_LOAD_OPERATIONS_PER_SECOND = 20_000;
+    /** The rate of client requests from which a warm-up may take all of its timeout. */
+    private static final double FULL_LOAD_REQUESTS_PER_SECOND = 10_000;
 
     /** Even a light load gains from loaded classes and the first compiler tier. */
     private static final double MIN_TIMEOUT_SHARE = 0.2;
@@ -48,20 +48,17 @@ public final class WarmUp {
     /**
      * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
      *
-     * @param operationsPerSecond the node's load as a replica. A lighter load needs less compiled code, and so less time
+     * @param requestsPerSecond the client load that the node expects. A lighter load needs less compiled code, and so less time
      * @return the number of synthetic requests that succeeded
      */
     public static long run(
-            Configuration configuration,
-            double operationsPerSecond,
-            Path scratchDirectory,
-            BooleanSupplier isCancelled) {
-        if (operationsPerSecond < MIN_OPERATIONS_PER_SECOND) {
+            Configuration configuration, double requestsPerSecond, Path scratchDirectory, BooleanSupplier isCancelled) {
+        if (requestsPerSecond < MIN_REQUESTS_PER_SECOND) {
             return 0;
         }
         long startNanos = System.nanoTime();
         long timeoutNanos = (long) (configuration.node().warmUpTimeoutNanos()
-                * Math.clamp(operationsPerSecond / FULL_LOAD_OPERATIONS_PER_SECOND, MIN_TIMEOUT_SHARE, 1));
+                * Math.clamp(requestsPerSecond / FULL_LOAD_REQUESTS_PER_SECOND, MIN_TIMEOUT_SHARE, 1));
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
         try (var cluster = new ScratchCluster(scratchDirectory, configuration)) {
             var load = new SyntheticLoad(cluster.start(timeoutNanos));
