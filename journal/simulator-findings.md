@@ -37,6 +37,7 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | The seed has the joiner confirm that it still waits, and proposes the join only if no node admitted since then has departed. Skipping joins among the recent entries did not prevent it, and remembering former disks would grow the metadata forever |
 | `no progress`, 1 in 30,000 | A decommission while two of four nodes were down left a single acceptor, to keep a live majority. The loss of its disk then stopped every change | Leaving acceptors stay in office when needed, and two live nodes take a third that is down |
 | `copies differ below the watermark`, 1 in 170,000 | A transfer's rows were delayed for seconds. Meanwhile their source, the only holder of an unacknowledged write, was rolled back and rebuilt. The receiver then imported a write that no round would spread | A receiver refuses rows once their source's incarnation has changed; see below |
+| `copies differ below the watermark`, 1 in 5,000 once damage followed writes that only one replica had | A replica admitted a write, lost it to damage and pulled its peers, which had not received it yet. When one of them admitted it late, their totals were equal, since the rebuild had kept the lost write's hash. It first looked like a catch of a removed safeguard, until the seed was replayed with that in place | Only pulls advance a link until the seal has passed the writes from before the loss. A failed sync, and a range that returns after its discard, had the same gap. `RebuildTest` |
 | Reasoning about a failed seed | Two nodes that had missed their removal saw each other alive, and so never asked their seeds | A node asks whenever it sees no live majority of acceptors |
 | A log of a real shutdown | A tick of anti-entropy ran after storage had closed, and failed the loop | Convergence stops first. The simulator now stops nodes gracefully too |
 | `a former owner keeps data` | A transfer committed its file after the range had moved away and been discarded | Cleanup waits for running imports |

@@ -151,6 +151,7 @@ public final class ConvergenceService implements Convergence {
     public void recordLostWrite(int keyspaceId, int range, long stamp) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         if (replica != null) {
+            replica.distrustTotals();
             replica.invalidatePeerProgress(context.getRandom());
         }
     }

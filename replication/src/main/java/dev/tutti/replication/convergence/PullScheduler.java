@@ -229,7 +229,7 @@ final class PullScheduler {
             if (kind == LaneKind.SNAPSHOT && !SourceFlags.has(response.flags()[index], SourceFlags.WHOLE)) {
                 throw new TransferException("the source of the snapshot of range=" + replica.range + " is not whole");
             }
-            if (replica.keyspace.sums.hasTotalAt(response.stamp())) {
+            if (replica.canCompareTotalsFrom(response.stamp())) {
                 localTotals[index] = replica.getTotal(response.stamp());
             }
         }

@@ -74,6 +74,9 @@ final class RangeReplica {
     /** Added to the write totals. A new value makes every peer pull. */
     long totalSalt;
 
+    /** The copy may have lost writes that the totals count up to this stamp; see {@link #distrustTotals}. */
+    private long minTrustedTotalStamp;
+
     /** What requests wait for in {@link Step#DISCARD}; null while none does. */
     @Nullable
     CompletableFuture<Void> discardEnd;
@@ -92,6 +95,8 @@ final class RangeReplica {
         this.replicaSet = replicaSet;
         this.admissionEpoch = admissionEpoch;
         imports = keyspace.getImports(range);
+        // The writes of an earlier membership may have been discarded.
+        distrustTotals();
     }
 
     /** Returns the key by which peers name the range, which ascends with keyspace and range. */
@@ -127,6 +132,19 @@ final class RangeReplica {
         links.forEach(link -> link.importToken = random.nextLong());
     }
 
+    /**
+     * Records that the writes admitted so far may be lost, although the totals count them. A peer that admits one of
+     * them after a pull would have equal totals, so only pulls can advance a link past their stamps.
+     */
+    void distrustTotals() {
+        minTrustedTotalStamp = keyspace.sums.getLastWriteStamp(keyspace.getSlot(range));
+    }
+
+    /** Returns whether a pull up to stamp lets rounds advance its link from there by comparing totals. */
+    boolean canCompareTotalsFrom(long stamp) {
+        return stamp >= minTrustedTotalStamp && keyspace.sums.hasTotalAt(stamp);
+    }
+
     /** Stops voting and starts over from a snapshot. The caller must reset the links. */
     void startRebuild(String cause, long nowNanos) {
         phase = Phase.REBUILDING;
@@ -139,6 +157,7 @@ final class RangeReplica {
         durableCompleteStamp = NO_WATERMARK;
         confirmation = ReadReadiness.NOT_READY;
         suspicionNanos = nowNanos;
+        distrustTotals();
         keyspace.cacheSettled(this);
     }
 

@@ -77,6 +77,22 @@ final class WriteSums {
         return total;
     }
 
+    /** Returns the least stamp whose total counts every write to slot so far. */
+    long getLastWriteStamp(int slot) {
+        for (long bucket = lastSealedBucket + OPEN_BUCKET_COUNT; bucket > lastSealedBucket; bucket--) {
+            long[] sums = openBuckets[(int) (bucket % OPEN_BUCKET_COUNT)];
+            if (sums != null && sums[slot] != 0) {
+                return bucket * bucketMicros;
+            }
+        }
+        for (Bucket bucket : sealedBuckets) {
+            if (bucket.sums()[slot] != 0) {
+                return bucket.endStamp();
+            }
+        }
+        return minAvailableStamp;
+    }
+
     private void addSealedBucket(Bucket bucket) {
         for (int slot = 0; slot < totals.length; slot++) {
             totals[slot] += bucket.sums()[slot];

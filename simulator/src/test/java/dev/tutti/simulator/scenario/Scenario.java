@@ -6,6 +6,7 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.DataNode;
@@ -170,6 +171,17 @@ final class Scenario {
 
     void compact(SimulatedNode node) {
         simulation.await(node.call(DataNode::compact));
+    }
+
+    /** Damages the first block of each of the node's files, which holds all rows of a small test, and has the node find that. */
+    void damageAllRows(SimulatedNode node) {
+        flush(node);
+        SimulatedDisk disk = node.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .forEach(file -> disk.flipBit(file, 0));
+        CompletableFuture<?> compaction = node.call(DataNode::compact);
+        simulation.runUntil(compaction::isDone);
     }
 
     /** Resumes repair, and waits until every range watermark has passed the present. */

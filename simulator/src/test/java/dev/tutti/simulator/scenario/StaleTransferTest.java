@@ -7,7 +7,6 @@ import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
-import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.transfer.TransferSettings;
@@ -67,14 +66,7 @@ class StaleTransferTest {
     void refusesRowsThatSourceSentBeforeItsRebuildWithoutRestart() {
         holdPagesOfSingleCopy();
 
-        scenario.flush(source);
-        SimulatedDisk disk = source.getMachine().getDisk();
-        disk.listFiles().stream()
-                .filter(file -> file.toString().endsWith(".sst"))
-                .forEach(file -> disk.flipBit(file, 0));
-        scenario.simulation.runFor(Duration.ofMillis(10));
-        var _ = source.call(DataNode::compact);
-        scenario.simulation.runFor(Duration.ofMillis(100));
+        scenario.damageAllRows(source);
         network.setDropFilter(_ -> false);
         scenario.simulation.runFor(REBUILD_DURATION);
         assertThat(scenario.countRebuiltRanges(source)).isPositive();
