@@ -7,7 +7,7 @@ package dev.tutti.storage;
  * @param fileBytes the size of the sorted files
  * @param indexBytes the heap held by indexes and filters
  * @param compactionDebtBytes the size of the files that are being merged or are due to be
- * @param tombstoneCount rows in files that hold a tombstone or an expiring cell
+ * @param tombstoneCount rows in files that hold a tombstone or, by estimate, an expired cell
  * @param writtenBytes the logged size of accepted writes
  * @param diskReadCount reads that left the loop because they needed the disk or were long
  * @param readBlockCount data blocks read by reads

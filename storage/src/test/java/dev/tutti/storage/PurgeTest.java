@@ -16,6 +16,7 @@ import dev.tutti.core.data.RowKeys;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -127,6 +128,24 @@ class PurgeTest {
         fixture.await(fixture.engine.compact());
 
         assertThat(fixture.scanAll().isEmpty()).isEqualTo(isPurged);
+    }
+
+    @Test
+    void countsExpiringRowAsTombstoneOnlyAfterItsExpiry() {
+        long expirySeconds =
+                TimeUnit.MICROSECONDS.toSeconds(fixture.machine.getClock().getWallMicros()) + 60;
+        fixture.writeFile(List.of(
+                DELETE,
+                createMutation(
+                        KEY,
+                        createRowKey(1),
+                        10,
+                        writer -> writer.writeCell(COLUMN_ID, null, 10, expirySeconds, new byte[1], 0, 1))));
+        assertThat(fixture.engine.getStatistics().tombstoneCount()).isEqualTo(1);
+
+        fixture.simulation.runFor(Duration.ofSeconds(61));
+
+        assertThat(fixture.engine.getStatistics().tombstoneCount()).isEqualTo(2);
     }
 
     @Test

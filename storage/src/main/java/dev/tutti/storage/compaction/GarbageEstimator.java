@@ -48,18 +48,8 @@ final class GarbageEstimator {
                 .mapToDouble(range -> source.hasDiscardedAtoms(table.tableId(), range)
                         ? table.rowBytes()
                         : table.mortalBytes()
-                                * estimatePurgeableShare(table, policy.getPurgeHorizon(table.tableId(), range)))
+                                * table.estimatePurgeableShare(policy.getPurgeHorizon(table.tableId(), range)))
                 .average()
                 .orElse(0);
-    }
-
-    /** Assumes that purge times are spread evenly. */
-    private static double estimatePurgeableShare(TableSummary table, long purgeHorizon) {
-        if (purgeHorizon < table.minPurgeTime()) {
-            return 0;
-        }
-        return purgeHorizon >= table.maxPurgeTime()
-                ? 1
-                : (1.0 + purgeHorizon - table.minPurgeTime()) / (1.0 + table.maxPurgeTime() - table.minPurgeTime());
     }
 }

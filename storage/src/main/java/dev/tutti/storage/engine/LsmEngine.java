@@ -23,7 +23,6 @@ import dev.tutti.storage.catalog.ManifestFile;
 import dev.tutti.storage.compaction.CompactionPlanner;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.file.FileStore;
-import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.log.LogRecord;
@@ -261,6 +260,7 @@ public final class LsmEngine implements StorageEngine {
     public StorageStatistics getStatistics() {
         List<SortedFile> files =
                 catalog.getView().files().stream().map(LiveFile::file).toList();
+        long wallMicros = tasks.getLoop().getClock().getWallMicros();
         return new StorageStatistics(
                 files.size(),
                 SortedFile.sumSizes(files),
@@ -276,7 +276,7 @@ public final class LsmEngine implements StorageEngine {
                 planner.getDebtBytes(),
                 files.stream()
                         .flatMap(file -> file.getSummary().tables().stream())
-                        .mapToLong(TableSummary::mortalRowCount)
+                        .mapToLong(table -> table.estimateDeadRowCount(wallMicros))
                         .sum(),
                 isDiskFull(),
                 writeCount,

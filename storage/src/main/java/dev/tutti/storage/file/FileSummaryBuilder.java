@@ -28,6 +28,8 @@ final class FileSummaryBuilder {
     private long mortalBytes;
     private long minPurgeTime;
     private long maxPurgeTime;
+    private long expiringRowCount;
+    private long minExpiringPurgeTime;
 
     FileSummaryBuilder(int rangeCount) {
         this.rangeCount = rangeCount;
@@ -44,19 +46,25 @@ final class FileSummaryBuilder {
     /** Returns the row's greatest stamp. */
     long addRow(RowCursor row) {
         long maxStamp = Long.MIN_VALUE;
-        boolean isMortal = false;
+        long minRowPurgeTime = PurgeTime.NEVER;
+        boolean hasTombstone = false;
         for (atom.reset(row); atom.next(); ) {
             maxStamp = Math.max(maxStamp, atom.stamp());
             minTimestamp = Math.min(minTimestamp, atom.timestamp());
             long purgeTime = PurgeTime.compute(atom);
             if (purgeTime != PurgeTime.NEVER) {
-                isMortal = true;
-                minPurgeTime = Math.min(minPurgeTime, purgeTime);
+                hasTombstone |= atom.isTombstone();
+                minRowPurgeTime = Math.min(minRowPurgeTime, purgeTime);
                 maxPurgeTime = Math.max(maxPurgeTime, purgeTime);
             }
         }
         rowBytes += row.rowLength();
-        if (isMortal) {
+        if (minRowPurgeTime != PurgeTime.NEVER) {
+            minPurgeTime = Math.min(minPurgeTime, minRowPurgeTime);
+            if (!hasTombstone) {
+                expiringRowCount++;
+                minExpiringPurgeTime = Math.min(minExpiringPurgeTime, minRowPurgeTime);
+            }
             mortalRowCount++;
             mortalBytes += row.keyKind() < RowKeys.STATIC ? COVERED_BYTES_ESTIMATE : row.rowLength();
         }
@@ -71,7 +79,15 @@ final class FileSummaryBuilder {
     private void finishTable() {
         if (tableId != NO_TABLE) {
             tables.add(new TableSummary(
-                    tableId, rowBytes, minTimestamp, mortalRowCount, mortalBytes, minPurgeTime, maxPurgeTime));
+                    tableId,
+                    rowBytes,
+                    minTimestamp,
+                    mortalRowCount,
+                    mortalBytes,
+                    minPurgeTime,
+                    maxPurgeTime,
+                    expiringRowCount,
+                    minExpiringPurgeTime));
         }
         rowBytes = 0;
         minTimestamp = Long.MAX_VALUE;
@@ -79,5 +95,7 @@ final class FileSummaryBuilder {
         mortalBytes = 0;
         minPurgeTime = PurgeTime.NEVER;
         maxPurgeTime = Long.MIN_VALUE;
+        expiringRowCount = 0;
+        minExpiringPurgeTime = PurgeTime.NEVER;
     }
 }
