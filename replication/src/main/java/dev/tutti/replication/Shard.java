@@ -42,11 +42,13 @@ record Shard(ShardContext context, Coordinator coordinator) {
                     metadata.addListener(convergence::onMetadataChanged);
                     var context = new ShardContext(
                             loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
-                    return convergence.start().thenApply(_ -> serve(context, settings));
+                    return convergence
+                            .start()
+                            .thenApply(_ -> serve(context, environment.shards().size(), settings));
                 });
     }
 
-    private static Shard serve(ShardContext context, NodeSettings settings) {
+    private static Shard serve(ShardContext context, int shardCount, NodeSettings settings) {
         long maxClockOffsetMicros =
                 TimeUnit.MICROSECONDS.convert(settings.cluster().maxClockOffset());
         var replica = new Replica(context, maxClockOffsetMicros);
@@ -54,6 +56,8 @@ record Shard(ShardContext context, Coordinator coordinator) {
         hints.start();
         new ReplicaServer(context, replica).start();
         new ShardVerifier(context).start();
-        return new Shard(context, new Coordinator(context, replica, hints, settings.request(), maxClockOffsetMicros));
+        return new Shard(
+                context,
+                new Coordinator(context, shardCount, replica, hints, settings.request(), maxClockOffsetMicros));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.storage;
 
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import java.io.IOException;
@@ -47,11 +48,11 @@ public interface StorageEngine {
     void read(ReadCommand command, ReadCallback callback);
 
     /**
-     * Answers with a {@link dev.tutti.core.data.RangeListing} of the partitions above command's key in its range. Each
+     * Answers with a {@link dev.tutti.core.data.RangeListing} of the partitions above command's key in scope. Each
      * has the result of command, which must select all rows in ascending order, for a limit of at least one row. The
-     * listing ends at rowLimit live rows or earlier. The callback runs as for {@link #read}.
+     * listing ends at scope's row limit or earlier. The callback runs as for {@link #read}.
      */
-    void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback);
+    void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback);
 
     /** Opens a scanner, without I/O, that sees at least everything visible now. The caller must close it. */
     PartitionScanner openScanner(ScanRequest request);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -145,8 +146,8 @@ final class EngineFixture {
         return captureResult(callback -> engine.read(command, callback));
     }
 
-    CompletableFuture<ReadResult> startListing(ReadCommand command, int rowLimit) {
-        return captureResult(callback -> engine.listPartitions(command, rowLimit, callback));
+    CompletableFuture<ReadResult> startListing(ReadCommand command, ListingScope scope) {
+        return captureResult(callback -> engine.listPartitions(command, scope, callback));
     }
 
     private static CompletableFuture<ReadResult> captureResult(Consumer<ReadCallback> read) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.ListedPartition;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeListing;
@@ -208,7 +209,12 @@ final class ModelRun {
                 purgeHorizon);
         int rowLimit = random.nextInt(1, 100);
 
-        ReadResult listing = fixture.await(fixture.startListing(command, rowLimit));
+        var ranges = new BitSet();
+        for (int listedRange = range; listedRange < RANGE_COUNT; listedRange += random.nextInt(1, RANGE_COUNT + 1)) {
+            ranges.set(listedRange);
+        }
+
+        ReadResult listing = fixture.await(fixture.startListing(command, new ListingScope(ranges, rowLimit)));
 
         List<ListedPartition> listed = RangeListing.decode(afterKey.tableId(), listing);
         var builder = new ReadResultBuilder();
@@ -222,7 +228,7 @@ final class ModelRun {
             rowLimit -= Math.max(1, builder.getLiveRowCount());
         }
         Predicate<PartitionKey> isCovered = key -> key.tableId() == afterKey.tableId()
-                && Tokens.getRange(key.token(), RANGE_COUNT) == range
+                && ranges.get(Tokens.getRange(key.token(), RANGE_COUNT))
                 && key.compareTo(afterKey) > 0
                 && (listing.boundary() == null || key.compareTo(listed.getLast().key()) <= 0);
         assertThat(listed.stream().map(ListedPartition::key).toList())

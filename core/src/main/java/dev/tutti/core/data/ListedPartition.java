@@ -8,6 +8,11 @@ import org.jspecify.annotations.Nullable;
  * @param result the partition's first rows, or null if they have to be read separately
  */
 public record ListedPartition(PartitionKey key, @Nullable ReadResult result) {
+    /** Returns about what the partition takes in a listing. */
+    public int countBytes() {
+        return Long.BYTES + key.bytes().length + (result == null ? 0 : result.rows().length);
+    }
+
     /** Returns what the partition counts toward a listing's row limit: its regular rows, and at least 1. */
     public int countRows() {
         int rowCount = 0;

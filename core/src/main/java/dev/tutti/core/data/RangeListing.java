@@ -9,14 +9,17 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Packs consecutive partitions of one range into a {@link ReadResult}, so that listings share the quorum, hedging and
- * hash comparison of reads. Such a result has a boundary if the range may hold partitions after its last one.
+ * Packs consecutive partitions of some ranges into a {@link ReadResult}, so that listings share the quorum, hedging and
+ * hash comparison of reads. Such a result has a boundary if the ranges may hold partitions after its last one.
  *
  * <pre>
  * rows: (token (8), sized key bytes, has result (1), [read result])*
  * </pre>
  */
 public final class RangeListing {
+    /** A listing ends with the partition that reaches this many examined rows. */
+    public static final int MAX_ROW_COUNT = 1024;
+
     private static final byte[] INCOMPLETE = {1};
 
     private RangeListing() {}

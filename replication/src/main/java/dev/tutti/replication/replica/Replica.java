@@ -2,6 +2,7 @@ package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
@@ -9,11 +10,13 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Transport;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import java.io.IOException;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one shard may apply a write or answer a read, and does so. Confined to the shard's event loop. */
@@ -176,8 +179,9 @@ public final class Replica {
             if (!checkMayAnswer()) {
                 return false;
             }
-            if (request.listingRowLimit() > 0) {
-                shard.storage().listPartitions(request.command(), request.listingRowLimit(), this);
+            ListingScope listing = request.listing();
+            if (listing != null) {
+                shard.storage().listPartitions(request.command(), listing, this);
             } else {
                 shard.storage().read(request.command(), this);
             }
@@ -190,6 +194,10 @@ public final class Replica {
             TableMetadata table = checkFence(fence, request.command().key(), range, responder);
             if (table == null) {
                 return false;
+            }
+            ListingScope listing = request.listing();
+            if (listing != null && listing.hasSeveralRanges()) {
+                return checkMayList(table.keyspaceId(), listing.ranges());
             }
             ReplicaStatus status = switch (convergence.getReadReadiness(table.keyspaceId(), range)) {
                 case READY -> ReplicaStatus.OK;
@@ -211,6 +219,23 @@ public final class Replica {
                 return false;
             }
             watermark = convergence.getRangeWatermark(table.keyspaceId(), range);
+            return true;
+        }
+
+        /** Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be vouched for. */
+        private boolean checkMayList(int keyspaceId, BitSet ranges) {
+            boolean isSameEpoch = fence.epoch() == shard.metadata().get().getEpoch();
+            watermark = Long.MAX_VALUE;
+            for (int listed = ranges.nextSetBit(0); listed >= 0; listed = ranges.nextSetBit(listed + 1)) {
+                if (!isSameEpoch && checkFence(fence, request.command().key(), listed, responder) == null) {
+                    return false;
+                }
+                if (convergence.getReadReadiness(keyspaceId, listed) != ReadReadiness.READY) {
+                    responder.respond(ReplicaStatus.NOT_READY, 0);
+                    return false;
+                }
+                watermark = Math.min(watermark, convergence.getRangeWatermark(keyspaceId, listed));
+            }
             return true;
         }
 

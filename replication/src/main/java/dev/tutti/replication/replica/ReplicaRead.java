@@ -3,17 +3,20 @@ package dev.tutti.replication.replica;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.ReadCommand;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator asks one replica to read.
  *
- * @param listingRowLimit if positive, the answer is a {@link dev.tutti.core.data.RangeListing} of that many rows
+ * @param listing if not null, the answer is a {@link dev.tutti.core.data.RangeListing}
  * @param flags a combination of this record's constants
  * @param expectedHash with {@link #HAS_EXPECTED_HASH}, the hash of a result that the coordinator already has
  * @param expectedRows with {@link #HAS_EXPECTED_ROWS}, atoms that another replica has shown; otherwise empty
  */
-public record ReplicaRead(ReadCommand command, int listingRowLimit, int flags, long expectedHash, byte[] expectedRows) {
+public record ReplicaRead(
+        ReadCommand command, @Nullable ListingScope listing, int flags, long expectedHash, byte[] expectedRows) {
     /** The consistency level cannot be met without a replica that is only vouched for. */
     public static final int ACCEPTS_VOUCHED = 2;
 
@@ -31,7 +34,11 @@ public record ReplicaRead(ReadCommand command, int listingRowLimit, int flags, l
 
     public void writeTo(ByteWriter output) {
         command.writeTo(output);
-        output.writeVarInt(listingRowLimit).writeByte(flags).writeLong(expectedHash);
+        output.writeBoolean(listing != null);
+        if (listing != null) {
+            listing.writeTo(output);
+        }
+        output.writeByte(flags).writeLong(expectedHash);
         if (hasFlag(HAS_EXPECTED_ROWS)) {
             output.writeSizedBytes(expectedRows);
         }
@@ -39,11 +46,11 @@ public record ReplicaRead(ReadCommand command, int listingRowLimit, int flags, l
 
     public static ReplicaRead readFrom(ByteReader input) {
         ReadCommand command = ReadCommand.readFrom(input);
-        int listingRowLimit = input.readVarInt();
+        ListingScope listing = input.readBoolean() ? ListingScope.readFrom(input) : null;
         int flags = input.readUnsignedByte();
         return new ReplicaRead(
                 command,
-                listingRowLimit,
+                listing,
                 flags,
                 input.readLong(),
                 (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes());

@@ -5,7 +5,7 @@ import dev.tutti.core.bytes.MalformedDataException;
 
 /** A replica's verdict on a request. The ordinal is the wire code, so constants are only appended. */
 public enum ReplicaStatus {
-    /** The write is durable, or the read has a result. The detail of a read is the range watermark. */
+    /** The write is durable, or the read has a result. The detail of a read is the least watermark of its ranges. */
     OK("succeeded"),
     /** Like OK, for a read whose result has the hash or the rows that the request expected. */
     SAME_HASH("succeeded"),

@@ -3,6 +3,7 @@ package dev.tutti.replication.request;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -15,6 +16,7 @@ import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. It admits
@@ -56,6 +58,7 @@ public final class Coordinator {
 
     public Coordinator(
             ShardContext shard,
+            int shardCount,
             Replica replica,
             HintService hints,
             RequestSettings settings,
@@ -65,7 +68,7 @@ public final class Coordinator {
         this.hints = hints;
         this.settings = settings;
         timeoutNanos = settings.timeout().toNanos();
-        routes = new RouteTable(shard);
+        routes = new RouteTable(shard, shardCount);
         prober = new PeerProber(shard, timeoutNanos);
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
@@ -104,12 +107,12 @@ public final class Coordinator {
 
     void read(
             ReadCommand command,
-            int listingRowLimit,
+            @Nullable ListingScope listing,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         counters.readCount++;
         if (admit(callback)) {
-            new ReadRequest(this, command, listingRowLimit, consistency, callback).start();
+            new ReadRequest(this, command, listing, consistency, callback).start();
         }
     }
 

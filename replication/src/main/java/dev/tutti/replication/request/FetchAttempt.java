@@ -29,10 +29,10 @@ final class FetchAttempt extends ReadAttempt {
     ReplicaRead createRead(int slot, int flags) {
 
         return firstAnswer == null
-                ? new ReplicaRead(command, read.listingRowLimit, flags, 0, Bytes.EMPTY)
+                ? new ReplicaRead(command, read.listing, flags, 0, Bytes.EMPTY)
                 : new ReplicaRead(
                         command,
-                        read.listingRowLimit,
+                        read.listing,
                         flags | ReplicaRead.HAS_EXPECTED_HASH,
                         firstAnswer.computeHash(),
                         Bytes.EMPTY);
@@ -67,7 +67,7 @@ final class FetchAttempt extends ReadAttempt {
                 received.add(answer);
             }
         }
-        if (read.listingRowLimit > 0) {
+        if (read.listing != null) {
             read.succeed(RangeListing.merge(command.key().tableId(), received), nowNanos);
             return;
         }

@@ -1,32 +1,41 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ListedPartition;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.core.runtime.EventLoop;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Fills one page of a listing from consecutive ranges, in waves that grow while the ranges hold few partitions. */
+/**
+ * Fills one page of a listing in waves of concurrent requests. A wave covers the consecutive ranges that are expected to
+ * fill the page, and one request covers as many of them as share a route and fit one answer. Confined to the event loop
+ * that received the statement.
+ */
 final class PartitionLister {
-    private static final int MAX_WAVE_SIZE = 64;
-    private static final int WAVE_GROWTH_FACTOR = 8;
+    private static final int MAX_WAVE_REQUEST_COUNT = 64;
 
-    /** A page ends with the range that reaches this size. */
+    /** A page ends with the partition that reaches this size. */
     private static final int MAX_PAGE_BYTES = 512 << 10;
 
+    /** A request is planned for this share of what one answer can hold, since density varies. */
+    private static final double PLANNED_ANSWER_SHARE = 0.7;
+
     private final ShardRouter router;
-    private final EventLoop loop;
-    private final int rangeCount;
+    private final Coordinator home;
+    private final TableDensity density;
     private final ListCommand command;
     private final ConsistencyLevel consistency;
     private final RequestCallback<PartitionPage> callback;
-    private final int lastRange;
+    private final int rangeCount;
     private final List<ListedPartition> partitions = new ArrayList<>();
     private long rowCount;
     private long byteCount;
@@ -35,23 +44,30 @@ final class PartitionLister {
     /** Everything at or below this key has been listed. */
     private PartitionKey position;
 
+    /** False once a request for several ranges has failed: each range may still have a quorum of its own. */
+    private boolean mayGroupRanges = true;
+
+    private final List<RangeRequest> wave = new ArrayList<>();
+
+    /** The wave covers every range from that of position to below this one, and may cover later ones. */
+    private int waveEndRange;
+
     private int awaitedCount;
-    private @Nullable RequestFailure firstFailure;
 
     PartitionLister(
             ShardRouter router,
-            EventLoop loop,
-            int rangeCount,
+            Coordinator home,
+            TableDensity density,
             ListCommand command,
             ConsistencyLevel consistency,
             RequestCallback<PartitionPage> callback) {
         this.router = router;
-        this.loop = loop;
-        this.rangeCount = rangeCount;
+        this.home = home;
+        this.density = density;
         this.command = command;
         this.consistency = consistency;
         this.callback = callback;
-        lastRange = Tokens.getRange(command.lastToken(), rangeCount);
+        rangeCount = home.shard.metadata().get().getRangeCount();
         position = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
         PartitionKey afterKey = command.afterKey();
         if (afterKey != null && afterKey.token() >= command.firstToken()) {
@@ -63,58 +79,125 @@ final class PartitionLister {
         if (position.token() > command.lastToken()) {
             finish(false);
         } else {
-            startWave(1);
+            startWave();
         }
     }
 
-    private void startWave(int maxSize) {
-        int firstRange = Tokens.getRange(position.token(), rangeCount);
-        var results = new ReadResult[Math.min(maxSize, lastRange - firstRange + 1)];
-        awaitedCount = results.length;
+    private void startWave() {
         int rowLimit = (int) (command.rowLimit() - rowCount);
-        for (int index = 0; index < results.length; index++) {
-            PartitionKey afterKey = index == 0 ? position : getRangeStart(firstRange + index);
-            router.read(command.createRead(afterKey), rowLimit, consistency, new RangeCallback(results, index));
+        planWave(rowLimit);
+        awaitedCount = wave.size();
+        for (RangeRequest request : wave) {
+            router.read(command.createRead(request.afterKey), request.scope, consistency, request);
         }
     }
 
-    private void finishWave(ReadResult[] results) {
-        if (firstFailure != null) {
-            callback.onFailure(firstFailure);
-            return;
+    private void planWave(int rowLimit) {
+        double neededCount = density.estimateRangeCount(rowLimit, MAX_PAGE_BYTES - byteCount);
+        double countPerRequest = PLANNED_ANSWER_SHARE
+                * density.estimateRangeCount(RangeListing.MAX_ROW_COUNT, ReadResultBuilder.MAX_RESULT_BYTES);
+        // The margin makes a further wave unlikely, and doubling bounds their number if the estimate is wrong.
+        double waveLength = Math.max(neededCount + Math.min(neededCount, countPerRequest) / 2, listedRangeCount);
+        int firstRange = getRange(position.token());
+        double offset = measureSpan(Tokens.getFirstToken(firstRange, rangeCount), position.token());
+        int endRange = (int) Math.min(firstRange + offset + waveLength, getRange(command.lastToken())) + 1;
+
+        var unplanned = new BitSet(endRange);
+        unplanned.set(firstRange, endRange);
+        wave.clear();
+        while (!unplanned.isEmpty() && wave.size() < MAX_WAVE_REQUEST_COUNT) {
+            int range = unplanned.nextSetBit(0);
+            BitSet ranges = selectRanges(unplanned, range, mayGroupRanges ? (int) countPerRequest : 1);
+            unplanned.andNot(ranges);
+            wave.add(new RangeRequest(
+                    range == firstRange ? position : getRangeStart(range), new ListingScope(ranges, rowLimit)));
         }
-        int range = Tokens.getRange(position.token(), rangeCount);
-        for (ReadResult result : results) {
-            for (ListedPartition partition : RangeListing.decode(command.tableId(), result)) {
-                boolean isInSpan = partition.key().token() <= command.lastToken();
-                if (!isInSpan || rowCount >= command.rowLimit()) {
-                    finish(isInSpan);
-                    return;
-                }
-                partitions.add(partition);
-                rowCount += partition.countRows();
-                position = partition.key();
+        waveEndRange = unplanned.isEmpty() ? endRange : unplanned.nextSetBit(0);
+    }
+
+    /** Returns firstRange, and up to maxCount ranges in all of those in candidates that can share its request. */
+    private BitSet selectRanges(BitSet candidates, int firstRange, int maxCount) {
+        TableMetadata table = home.shard.metadata().refresh().getTable(command.tableId());
+        var ranges = new BitSet();
+        if (table != null && maxCount > 1) {
+            ranges.or(candidates);
+            ranges.and(home.routes.getGroup(table.keyspaceId(), firstRange));
+            if (ranges.cardinality() > maxCount) {
+                ranges.clear(ranges.stream().skip(maxCount).findFirst().orElseThrow(), rangeCount);
             }
-            if (result.boundary() != null || range == lastRange) {
-                finish(result.boundary() != null);
-                return;
+        }
+        ranges.set(firstRange);
+        return ranges;
+    }
+
+    /** Takes the wave's partitions up to the first key beyond which some request has not listed its ranges. */
+    private void finishWave() {
+        RangeRequest limiting = wave.stream()
+                .filter(request -> request.stopKey != null && getRange(request.stopKey.token()) < waveEndRange)
+                .min(Comparator.comparing(request -> request.stopKey))
+                .orElse(null);
+        PartitionKey stopKey = limiting != null ? limiting.stopKey : getWaveEnd();
+        long firstToken = position.token();
+        long previousRowCount = rowCount;
+        long previousByteCount = byteCount;
+        if (takePartitions(stopKey)) {
+            position = stopKey != null ? stopKey : new PartitionKey(command.tableId(), Long.MAX_VALUE, Bytes.EMPTY);
+        } else {
+            stopKey = position;
+        }
+        double span = measureSpan(firstToken, position.token());
+        density.recordSample(span, rowCount - previousRowCount, byteCount - previousByteCount);
+        listedRangeCount += (int) span;
+
+        if (stopKey == null || stopKey.token() > command.lastToken()) {
+            finish(false);
+        } else if (rowCount >= command.rowLimit() || byteCount >= MAX_PAGE_BYTES) {
+            finish(true);
+        } else if (limiting == null) {
+            startWave();
+        } else if (limiting.failure == null) {
+            finish(true);
+        } else if (limiting.maySucceedRangeByRange()) {
+            mayGroupRanges = false;
+            startWave();
+        } else {
+            callback.onFailure(limiting.failure);
+        }
+    }
+
+    /** Returns null if the wave reaches the end of the ring. */
+    private @Nullable PartitionKey getWaveEnd() {
+        return waveEndRange == rangeCount ? null : getRangeStart(waveEndRange);
+    }
+
+    /** Adds the listed partitions up to stopKey, if not null, to the page. Returns false if the page is full first. */
+    private boolean takePartitions(@Nullable PartitionKey stopKey) {
+        var listed = new ArrayList<ListedPartition>();
+        wave.forEach(request -> listed.addAll(request.listed));
+        listed.sort(Comparator.comparing(ListedPartition::key));
+        for (ListedPartition partition : listed) {
+            PartitionKey key = partition.key();
+            if (key.token() > command.lastToken() || (stopKey != null && key.compareTo(stopKey) > 0)) {
+                break;
             }
-            position = getRangeStart(++range);
-            listedRangeCount++;
-            byteCount += result.rows().length;
             if (rowCount >= command.rowLimit() || byteCount >= MAX_PAGE_BYTES) {
-                finish(true);
-                return;
+                return false;
             }
+            partitions.add(partition);
+            rowCount += partition.countRows();
+            byteCount += partition.countBytes();
+            position = key;
         }
-        startWave(Math.clamp(
-                estimateRemainingRangeCount(), 1, Math.min(results.length * WAVE_GROWTH_FACTOR, MAX_WAVE_SIZE)));
+        return true;
     }
 
-    /** Returns how many more ranges of the same density would fill the page. */
-    private long estimateRemainingRangeCount() {
-        double filledShare = Math.max((double) rowCount / command.rowLimit(), (double) byteCount / MAX_PAGE_BYTES);
-        return (long) Math.ceil(listedRangeCount * (1 - filledShare) / filledShare);
+    /** Returns the distance between two tokens, in ranges. */
+    private double measureSpan(long firstToken, long lastToken) {
+        return Math.scalb((double) lastToken - (double) firstToken, -Long.SIZE) * rangeCount;
+    }
+
+    private int getRange(long token) {
+        return Tokens.getRange(token, rangeCount);
     }
 
     private PartitionKey getRangeStart(int range) {
@@ -125,30 +208,43 @@ final class PartitionLister {
         callback.onSuccess(new PartitionPage(partitions, hasMore ? command.resumeAfter(position) : null));
     }
 
-    private final class RangeCallback implements RequestCallback<ReadResult> {
-        private final ReadResult[] results;
-        private final int index;
+    private final class RangeRequest implements RequestCallback<ReadResult> {
+        private final PartitionKey afterKey;
+        private final ListingScope scope;
+        private List<ListedPartition> listed = List.of();
+        private @Nullable RequestFailure failure;
 
-        RangeCallback(ReadResult[] results, int index) {
-            this.results = results;
-            this.index = index;
+        /** The key above which the ranges may hold unlisted partitions; null if they hold none. */
+        private @Nullable PartitionKey stopKey;
+
+        RangeRequest(PartitionKey afterKey, ListingScope scope) {
+            this.afterKey = afterKey;
+            this.scope = scope;
         }
 
         @Override
         public void onSuccess(ReadResult result) {
-            results[index] = result;
+            listed = RangeListing.decode(command.tableId(), result);
+            stopKey = result.boundary() == null ? null : listed.getLast().key();
             countResponse();
         }
 
         @Override
-        public void onFailure(RequestFailure failure) {
-            firstFailure = Objects.requireNonNullElse(firstFailure, failure);
+        public void onFailure(RequestFailure newFailure) {
+            failure = newFailure;
+            stopKey = afterKey;
             countResponse();
+        }
+
+        /** A replica refuses all ranges because of one. Being down or silent affects them all alike. */
+        boolean maySucceedRangeByRange() {
+            return scope.hasSeveralRanges()
+                    && (failure instanceof RequestFailure.Failed || failure instanceof RequestFailure.Invalid);
         }
 
         private void countResponse() {
             if (--awaitedCount == 0) {
-                loop.execute(() -> finishWave(results));
+                home.shard.loop().execute(PartitionLister.this::finishWave);
             }
         }
     }

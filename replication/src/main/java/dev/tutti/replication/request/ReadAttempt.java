@@ -51,7 +51,7 @@ abstract class ReadAttempt extends Attempt {
     final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         switch (status) {
             case OK, SAME_HASH -> {
-                route.watermarks[read.range] = Math.max(route.watermarks[read.range], detail);
+                read.recordWatermark(route, detail);
                 handleAnswer(slot, status, result);
             }
             case STALE_METADATA -> retryAtEpoch(slot, detail);

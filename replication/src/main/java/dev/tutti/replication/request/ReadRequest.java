@@ -1,38 +1,61 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.convergence.Convergence;
 import org.jspecify.annotations.Nullable;
 
-/** A read of one partition, or a listing of one range. */
+/** A read of one partition, or a listing of ranges that share a route. */
 final class ReadRequest extends Request<ReadResult> {
-    /** Positive for a listing. */
-    final int listingRowLimit;
+    /** Null for a read of one partition. */
+    final @Nullable ListingScope listing;
 
     private final ReadCommand command;
 
     ReadRequest(
             Coordinator coordinator,
             ReadCommand command,
-            int listingRowLimit,
+            @Nullable ListingScope listing,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         super(coordinator, command.key(), consistency, callback);
         this.command = command;
-        this.listingRowLimit = listingRowLimit;
+        this.listing = listing;
     }
 
     @Override
     @Nullable
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
+        if (listing != null && !coordinator.routes.isOneGroup(table.keyspaceId(), listing.ranges())) {
+            return new RequestFailure.Failed(0, 0, 0, describeShortfall("the listed ranges no longer share replicas"));
+        }
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still filling may not have.
-        long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : route.watermarks[range];
+        long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
         ReadCommand visible = command.withVisibility(table.droppedColumnIds(), repairedStamp);
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;
+    }
+
+    private long getWatermark(Route route) {
+        long watermark = route.watermarks[range];
+        for (int other = getNextRange(range); other >= 0; other = getNextRange(other)) {
+            watermark = Math.min(watermark, route.watermarks[other]);
+        }
+        return watermark;
+    }
+
+    /** Records a replica's report that none of this request's ranges has a lower watermark. */
+    void recordWatermark(Route route, long watermark) {
+        for (int reported = range; reported >= 0; reported = getNextRange(reported)) {
+            route.watermarks[reported] = Math.max(route.watermarks[reported], watermark);
+        }
+    }
+
+    private int getNextRange(int previous) {
+        return listing == null ? -1 : listing.ranges().nextSetBit(previous + 1);
     }
 
     @Override

@@ -40,7 +40,7 @@ final class RepairAttempt extends ReadAttempt {
     ReplicaRead createRead(int slot, int flags) {
         return new ReplicaRead(
                 command,
-                0,
+                null,
                 flags | ReplicaRead.AWAITS_ADMITTED_WRITES | ReplicaRead.HAS_EXPECTED_ROWS,
                 0,
                 missingRows[slot]);

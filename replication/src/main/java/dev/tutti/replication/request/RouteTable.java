@@ -7,6 +7,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,12 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class RouteTable {
     private record RouteKey(ReplicaSet replicas, List<Endpoint> endpoints) {}
 
+    private record GroupKey(RouteKey route, int localShard) {}
+
     private final ShardContext shard;
+    private final int shardCount;
     private final Int2ObjectHashMap<KeyspaceRoutes> routesByKeyspaceId = new Int2ObjectHashMap<>();
     private final Map<Endpoint, Peer> peers = new HashMap<>();
 
-    RouteTable(ShardContext shard) {
+    RouteTable(ShardContext shard, int shardCount) {
         this.shard = shard;
+        this.shardCount = shardCount;
         shard.metadata().addListener(() -> {
             routesByKeyspaceId.clear();
             peers.clear();
@@ -32,13 +37,33 @@ final class RouteTable {
 
     /** Returns the route of a range in a keyspace of the current epoch. */
     Route getRoute(int keyspaceId, int range) {
+        KeyspaceRoutes routes = getRoutes(keyspaceId);
+        Route route = routes.routesByRange[range];
+        return route != null ? route : routes.createRoute(range);
+    }
+
+    /**
+     * Returns the ranges that have the same route as range and the same shard of this node, so that one request can
+     * list them. The caller must not modify the result.
+     */
+    BitSet getGroup(int keyspaceId, int range) {
+        return getRoutes(keyspaceId).getGroups()[range];
+    }
+
+    /** Returns whether the non-empty set of ranges lies within one group. */
+    boolean isOneGroup(int keyspaceId, BitSet ranges) {
+        var outsideRanges = (BitSet) ranges.clone();
+        outsideRanges.andNot(getGroup(keyspaceId, ranges.nextSetBit(0)));
+        return outsideRanges.isEmpty();
+    }
+
+    private KeyspaceRoutes getRoutes(int keyspaceId) {
         KeyspaceRoutes routes = routesByKeyspaceId.get(keyspaceId);
         if (routes == null) {
             routes = new KeyspaceRoutes(shard.metadata().get(), keyspaceId);
             routesByKeyspaceId.put(keyspaceId, routes);
         }
-        Route route = routes.routesByRange[range];
-        return route != null ? route : routes.createRoute(range);
+        return routes;
     }
 
     @Nullable
@@ -53,6 +78,7 @@ final class RouteTable {
         private final @Nullable Route[] routesByRange;
         private final long[] watermarks;
         private final Map<RouteKey, Route> distinctRoutes = new HashMap<>();
+        private BitSet @Nullable [] groupsByRange;
 
         KeyspaceRoutes(ClusterMetadata metadata, int keyspaceId) {
             this.metadata = metadata;
@@ -63,13 +89,31 @@ final class RouteTable {
         }
 
         Route createRoute(int range) {
-            ReplicaSet replicas = keyspace.replicaSets().get(range);
-            List<Endpoint> endpoints = Arrays.stream(replicas.members())
-                    .mapToObj(nodeId -> metadata.getEndpoint(nodeId, range))
-                    .toList();
-            Route route = distinctRoutes.computeIfAbsent(new RouteKey(replicas, endpoints), this::createRoute);
+            Route route = distinctRoutes.computeIfAbsent(createKey(range), this::createRoute);
             routesByRange[range] = route;
             return route;
+        }
+
+        BitSet[] getGroups() {
+            if (groupsByRange == null) {
+                groupsByRange = new BitSet[routesByRange.length];
+                var groups = new HashMap<GroupKey, BitSet>();
+                for (int range = 0; range < groupsByRange.length; range++) {
+                    var key = new GroupKey(createKey(range), range % shardCount);
+                    groupsByRange[range] = groups.computeIfAbsent(key, _ -> new BitSet());
+                    groupsByRange[range].set(range);
+                }
+            }
+            return groupsByRange;
+        }
+
+        private RouteKey createKey(int range) {
+            ReplicaSet replicas = keyspace.replicaSets().get(range);
+            return new RouteKey(
+                    replicas,
+                    Arrays.stream(replicas.members())
+                            .mapToObj(nodeId -> metadata.getEndpoint(nodeId, range))
+                            .toList());
         }
 
         private Route createRoute(RouteKey key) {

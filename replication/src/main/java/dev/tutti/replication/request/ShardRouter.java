@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -8,15 +9,19 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Takes each request from the loop that received it to the coordinator of the shard that owns its range, and back. */
 public final class ShardRouter implements DataService {
     private record Link(Coordinator coordinator, Executor outbound, Executor inbound) {}
 
+    private static final int DENSITY_SLOT_COUNT = 256;
+
     private final int homeShard;
     private final Coordinator home;
     private final Link[] links;
     private final int rangeCount;
+    private final @Nullable TableDensity[] densities = new TableDensity[DENSITY_SLOT_COUNT];
 
     public ShardRouter(List<Coordinator> coordinators, int homeShard, int rangeCount) {
         this.homeShard = homeShard;
@@ -50,21 +55,21 @@ public final class ShardRouter implements DataService {
 
     @Override
     public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
-        read(command, 0, consistency, callback);
+        read(command, null, consistency, callback);
     }
 
     void read(
             ReadCommand command,
-            int listingRowLimit,
+            @Nullable ListingScope listing,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         int shard = getShard(command.key());
         if (shard == homeShard) {
-            home.read(command, listingRowLimit, consistency, callback);
+            home.read(command, listing, consistency, callback);
         } else if (checkClock(callback)) {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
-                    command, listingRowLimit, consistency, new ReturningCallback<>(link.inbound, callback)));
+                    command, listing, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 
@@ -73,8 +78,19 @@ public final class ShardRouter implements DataService {
             ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         home.admitListing(
                 callback,
-                admitted -> new PartitionLister(this, home.shard.loop(), rangeCount, command, consistency, admitted)
+                admitted -> new PartitionLister(
+                                this, home, getDensity(command.tableId()), command, consistency, admitted)
                         .start());
+    }
+
+    private TableDensity getDensity(int tableId) {
+        int slot = Math.floorMod(tableId, DENSITY_SLOT_COUNT);
+        TableDensity density = densities[slot];
+        if (density == null || density.tableId != tableId) {
+            density = new TableDensity(tableId);
+            densities[slot] = density;
+        }
+        return density;
     }
 
     /** The caller has just read the clock, and a wrong one may be corrected before the owning shard checks it. */

@@ -1,5 +1,6 @@
 package dev.tutti.storage.engine;
 
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.runtime.BackgroundScheduler;
@@ -200,8 +201,8 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
-    public void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback) {
-        reads.listPartitions(command, rowLimit, callback);
+    public void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback) {
+        reads.listPartitions(command, scope, callback);
     }
 
     @Override

@@ -9,7 +9,11 @@ import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.PartitionIterator;
 import dev.tutti.storage.rows.RowChunks;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +27,10 @@ public final class Memtable {
     private static final int LEAVES_PER_BLOCK = 4;
 
     private final AtomicReferenceArray<@Nullable PartitionTable> tablesByRange;
+
+    /** Per table, the ranges in which it has partitions, as the words of a {@link BitSet}. */
+    private final Map<Integer, long[]> rangeWordsByTable = new ConcurrentHashMap<>();
+
     private final RowTreeEditor editor;
     private final Long2LongHashMap minTimestampsByTable = new Long2LongHashMap(Long.MAX_VALUE);
     private final RowCursor row = new RowCursor();
@@ -56,6 +64,25 @@ public final class Memtable {
         }
         table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxStamp);
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
+        recordRange(key.tableId(), range);
+    }
+
+    private void recordRange(int tableId, int range) {
+        long[] words = rangeWordsByTable.get(tableId);
+        if (words == null) {
+            words = new long[Math.ceilDiv(tablesByRange.length(), Long.SIZE)];
+            rangeWordsByTable.put(tableId, words);
+        }
+        words[range / Long.SIZE] |= 1L << range;
+    }
+
+    /** Passes each table with a copy of its occupied ranges, which has at least those written before the caller's task. */
+    void forEachTable(KeySelection selection, BiConsumer<Integer, BitSet> action) {
+        rangeWordsByTable.forEach((tableId, words) -> {
+            if (selection.includesTable(tableId)) {
+                action.accept(tableId, BitSet.valueOf(words));
+            }
+        });
     }
 
     /** Lowers the table's least timestamp, and returns the greatest stamp of the rows. */

@@ -50,7 +50,7 @@ final class MemtableScan implements PartitionIterator {
 
     private boolean sortNextRange() {
         if (pendingRanges == null) {
-            pendingRanges = findOccupiedRanges();
+            pendingRanges = selection.includesAllStamps() ? findOccupiedRanges() : findRangesWithSelectedStamps();
         }
         if (pendingRanges.isEmpty()) {
             return false;
@@ -62,7 +62,12 @@ final class MemtableScan implements PartitionIterator {
         if (ranges.isEmpty()) {
             pendingRanges.pollFirstEntry();
         }
-        Objects.requireNonNull(memtable.getTable(range)).forEachPartition(tableId, selection, partition -> {
+        // Off the loop, a range's bit may be visible before its table, if both were written after the scan began.
+        PartitionTable table = memtable.getTable(range);
+        if (table == null) {
+            return true;
+        }
+        table.forEachPartition(tableId, selection, partition -> {
             PartitionKey key = partition.copyKey(tableId);
             if (selection.includes(key)) {
                 sortedEntries.add(new Entry(key, partition));
@@ -73,6 +78,17 @@ final class MemtableScan implements PartitionIterator {
     }
 
     private NavigableMap<Integer, BitSet> findOccupiedRanges() {
+        var rangesByTable = new TreeMap<Integer, BitSet>();
+        memtable.forEachTable(selection, (tableId, ranges) -> {
+            ranges.and(selection.getRanges());
+            if (!ranges.isEmpty()) {
+                rangesByTable.put(tableId, ranges);
+            }
+        });
+        return rangesByTable;
+    }
+
+    private NavigableMap<Integer, BitSet> findRangesWithSelectedStamps() {
         var rangesByTable = new TreeMap<Integer, BitSet>();
         selection.getRanges().stream().forEach(range -> {
             PartitionTable table = memtable.getTable(range);

@@ -2,6 +2,7 @@ package dev.tutti.storage.read;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ListedPartition;
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadCommand;
@@ -22,13 +23,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists consecutive partitions of one range with their first rows, in one pass over memtables and files. Throws as
+ * Lists consecutive partitions of some ranges with their first rows, in one pass over memtables and files. Throws as
  * {@link PartitionReader} does. Reusable; not thread-safe.
  */
 final class RangeReader {
-    /** A listing ends with the partition that reaches this many examined rows. */
-    private static final int MAX_ROW_COUNT = 1024;
-
     private final @Nullable BlockCache loopCache;
     private final int rangeCount;
     private final List<FilePartition.Opener> openers = new ArrayList<>();
@@ -43,11 +41,12 @@ final class RangeReader {
     }
 
     /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
-    ReadResult read(ReadCommand command, int rowLimit, View view) {
-        MergedPartitions partitions = openPartitions(KeySelection.selectRangeAfter(command.key(), rangeCount), view);
+    ReadResult read(ReadCommand command, ListingScope scope, View view) {
+        MergedPartitions partitions =
+                openPartitions(KeySelection.selectRangesAfter(command.key(), scope.ranges(), rangeCount), view);
         output.clear();
         examinedRowCount = 0;
-        int remainingCount = Math.min(rowLimit, MAX_ROW_COUNT);
+        int remainingCount = Math.min(scope.rowLimit(), RangeListing.MAX_ROW_COUNT);
         for (PartitionKey key = partitions.nextPartition(); key != null; key = partitions.nextPartition()) {
             int partitionRowLimit = Math.min(command.liveRowLimit(), remainingCount);
             var partition = new ListedPartition(
@@ -55,7 +54,7 @@ final class RangeReader {
             RangeListing.appendPartition(partition, output);
             remainingCount -= Math.max(1, builder.getLiveRowCount());
             if (remainingCount <= 0
-                    || examinedRowCount >= MAX_ROW_COUNT
+                    || examinedRowCount >= RangeListing.MAX_ROW_COUNT
                     || output.length() >= ReadResultBuilder.MAX_RESULT_BYTES) {
                 return RangeListing.finish(output, true);
             }
@@ -80,7 +79,7 @@ final class RangeReader {
     private ReadResult readRows(ReadCommand command, RowIterator rows) {
         builder.begin(command);
         while (rows.nextRow()) {
-            if (++examinedRowCount > 2 * MAX_ROW_COUNT && loopCache != null) {
+            if (++examinedRowCount > 2 * RangeListing.MAX_ROW_COUNT && loopCache != null) {
                 throw new WouldBlockException();
             }
             RowCursor row = rows.getRow();

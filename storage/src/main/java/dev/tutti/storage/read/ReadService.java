@@ -1,5 +1,6 @@
 package dev.tutti.storage.read;
 
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves a read from the partition cache; else on the loop, from blocks that are in memory; else on a read thread.
@@ -72,7 +74,7 @@ public final class ReadService {
 
     public void read(ReadCommand command, ReadCallback callback) {
         readCount++;
-        if (!checkReadable(command, callback)) {
+        if (!checkReadable(damage.checkToken(command.key().token()), callback)) {
             return;
         }
         byte[] entry = cache.find(command.key());
@@ -86,19 +88,17 @@ public final class ReadService {
     }
 
     /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
-    public void listPartitions(ReadCommand command, int rowLimit, ReadCallback callback) {
-        if (!checkReadable(command, callback)) {
+    public void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback) {
+        if (!checkReadable(damage.checkRanges(scope.ranges()), callback)) {
             return;
         }
         ReadResult result;
         try {
-            result = loopRangeReader.read(command, rowLimit, catalog.getView());
+            result = loopRangeReader.read(command, scope, catalog.getView());
         } catch (WouldBlockException e) {
             if (checkDiskCapacity(callback)) {
                 runOnReadThread(
-                        view -> new RangeReader(null, rangeCount).read(command, rowLimit, view),
-                        (_, _) -> {},
-                        callback);
+                        view -> new RangeReader(null, rangeCount).read(command, scope, view), (_, _) -> {}, callback);
             }
             return;
         } catch (DamagedBlockException e) {
@@ -108,10 +108,8 @@ public final class ReadService {
         callback.onResult(result);
     }
 
-    private boolean checkReadable(ReadCommand command, ReadCallback callback) {
-        StorageException refusal = tasks.isStopped()
-                ? StorageTasks.createClosedException()
-                : damage.checkToken(command.key().token());
+    private boolean checkReadable(@Nullable StorageException damageRefusal, ReadCallback callback) {
+        StorageException refusal = tasks.isStopped() ? StorageTasks.createClosedException() : damageRefusal;
         if (refusal != null) {
             callback.onFailure(refusal);
         }

@@ -47,10 +47,8 @@ public final class KeySelection {
                         .toArray();
     }
 
-    /** Selects the partitions above afterKey in its table and range. */
-    public static KeySelection selectRangeAfter(PartitionKey afterKey, int rangeCount) {
-        var ranges = new BitSet(0);
-        ranges.set(Tokens.getRange(afterKey.token(), rangeCount));
+    /** Selects the partitions above afterKey in its table and in ranges, which must not be modified. */
+    public static KeySelection selectRangesAfter(PartitionKey afterKey, BitSet ranges, int rangeCount) {
         return new KeySelection(new int[] {afterKey.tableId()}, ranges, rangeCount, ScanRequest.ALL_STAMPS, afterKey);
     }
 
