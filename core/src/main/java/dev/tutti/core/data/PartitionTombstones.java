@@ -1,9 +1,5 @@
 package dev.tutti.core.data;
 
-import java.util.Arrays;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionTombstones {
     private final AtomCursor atom = new AtomCursor();
 
-    /** Maps each key at which the deletion timestamp changes to the timestamp that holds from there on. */
-    private final NavigableMap<byte[], Long> rangeDeletions = new TreeMap<>(Arrays::compareUnsigned);
+    private final RangeDeletions rangeDeletions = new RangeDeletions();
+    private @Nullable RangeDeletions initialDeletions;
 
     private long partitionDeletionTimestamp = Atoms.NO_DELETION;
 
@@ -24,11 +20,15 @@ public final class PartitionTombstones {
     private long pendingTimestamp;
 
     public void clear() {
+        reset(null);
+    }
+
+    /** Starts a partition with the effect of range tombstones that will not be visited; they are not modified. */
+    void reset(@Nullable RangeDeletions newInitialDeletions) {
+        initialDeletions = newInitialDeletions;
         pendingSlice = null;
         partitionDeletionTimestamp = Atoms.NO_DELETION;
-        if (!rangeDeletions.isEmpty()) {
-            rangeDeletions.clear();
-        }
+        rangeDeletions.clear();
     }
 
     /**
@@ -41,9 +41,10 @@ public final class PartitionTombstones {
         byte kind = row.keyKind();
         if (kind == RowKeys.REGULAR) {
             applyPendingDeletion();
-            return rangeDeletions.isEmpty()
-                    ? deletionTimestamp
-                    : Math.max(deletionTimestamp, getRangeDeletion(rangeDeletions.floorEntry(row.copyKey())));
+            if (initialDeletions != null) {
+                deletionTimestamp = Math.max(deletionTimestamp, initialDeletions.findTimestamp(row));
+            }
+            return Math.max(deletionTimestamp, rangeDeletions.findTimestamp(row));
         }
         if (kind != RowKeys.STATIC && atom.reset(row).next()) {
             if (kind == RowKeys.PARTITION_TOMBSTONE) {
@@ -65,35 +66,8 @@ public final class PartitionTombstones {
 
     private void applyPendingDeletion() {
         if (pendingSlice != null) {
-            addRangeDeletion(pendingSlice, pendingTimestamp);
+            rangeDeletions.add(pendingSlice, pendingTimestamp);
             pendingSlice = null;
         }
-    }
-
-    private void addRangeDeletion(RowSlice slice, long timestamp) {
-        if (slice.isEmpty()) {
-            return;
-        }
-        rangeDeletions.put(slice.end(), getRangeDeletion(rangeDeletions.floorEntry(slice.end())));
-        rangeDeletions.put(slice.start(), getRangeDeletion(rangeDeletions.floorEntry(slice.start())));
-        long previous = getRangeDeletion(rangeDeletions.lowerEntry(slice.start()));
-        for (var entries = rangeDeletions
-                        .subMap(slice.start(), slice.end())
-                        .entrySet()
-                        .iterator();
-                entries.hasNext(); ) {
-            Map.Entry<byte[], Long> entry = entries.next();
-            long raised = Math.max(entry.getValue(), timestamp);
-            if (raised == previous) {
-                entries.remove();
-            } else {
-                entry.setValue(raised);
-            }
-            previous = raised;
-        }
-    }
-
-    private static long getRangeDeletion(Map.@Nullable Entry<byte[], Long> entry) {
-        return entry == null ? Atoms.NO_DELETION : entry.getValue();
     }
 }

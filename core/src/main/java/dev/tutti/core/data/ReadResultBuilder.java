@@ -35,6 +35,7 @@ public final class ReadResultBuilder {
     private ReadCommand command = new ReadCommand(PartitionKey.of(0, Bytes.EMPTY), List.of(), false, 0, 0);
     private long deletionTimestamp;
     private int headerLength;
+    private int headerRowCount;
     private int returnedRowCount;
     private int omittedRowCount;
     private int liveRowCount;
@@ -42,9 +43,15 @@ public final class ReadResultBuilder {
 
     /** Starts a result. Add all header rows, then regular rows, then call {@link #finish}. */
     public void begin(ReadCommand newCommand) {
+        begin(newCommand, null);
+    }
+
+    /** @param repairedDeletions stands for range tombstones that newCommand omits, which then need not be added */
+    public void begin(ReadCommand newCommand, @Nullable RangeDeletions repairedDeletions) {
         command = newCommand;
         output.clear();
-        tombstones.clear();
+        tombstones.reset(repairedDeletions);
+        headerRowCount = 0;
         reversedRowOffsets.clear();
         headerLength = 0;
         returnedRowCount = 0;
@@ -55,6 +62,7 @@ public final class ReadResultBuilder {
 
     /** Adds the current row, which is not regular. Header rows come in ascending order in either direction. */
     public void addHeaderRow(RowCursor row) {
+        headerRowCount++;
         if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(row)) {
             appendVisibleAtoms(row);
             headerLength = output.length();
@@ -91,6 +99,15 @@ public final class ReadResultBuilder {
 
     public int getBufferBytes() {
         return output.array().length;
+    }
+
+    /** Returns how many header rows were added, omitted ones included. */
+    public int getHeaderRowCount() {
+        return headerRowCount;
+    }
+
+    public int getOmittedRowCount() {
+        return omittedRowCount;
     }
 
     public int getLiveRowCount() {

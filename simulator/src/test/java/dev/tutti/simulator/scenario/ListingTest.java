@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -82,6 +85,36 @@ class ListingTest {
         assertThat(requestPage(listAll)).isInstanceOf(RequestFailure.class);
     }
 
+    @Test
+    void asksEachReplicaOnceForAllRangesOfSmallTable() {
+        scenario.writeToAll(keys.getLast(), scenario.createValue(0, 1));
+        requestPage(listAll);
+        var requestCount = new AtomicInteger();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            requestCount.addAndGet(message.type() == MessageType.READ_REQUEST ? 1 : 0);
+            return false;
+        });
+
+        var page = (PartitionPage) requestPage(listAll);
+
+        assertThat(page.partitions()).hasSize(1);
+        assertThat(requestCount).hasValue(2);
+    }
+
+    @Test
+    void listsRangeByRangeWhenQuorumNeedsVouchedReplica() {
+        keys.subList(0, 5).forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        requestPage(listAll);
+        scenario.getNode(2).getMachine().losePower();
+        scenario.restart(scenario.getNode(1));
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+
+        var page = (PartitionPage) requestPage(listAll, ConsistencyLevel.QUORUM);
+
+        assertThat(page.partitions()).extracting(ListedPartition::key).isEqualTo(keys.subList(0, 5));
+        assertThat(page.next()).isNull();
+    }
+
     private void assertListing(
             long firstToken, long lastToken, @Nullable PartitionKey afterKey, List<PartitionKey> expected) {
         for (int limit : PAGE_LIMITS) {
@@ -99,6 +132,10 @@ class ListingTest {
 
     /** Lists at ALL, and returns the {@link PartitionPage} or the {@link RequestFailure}. */
     private Object requestPage(ListCommand command) {
+        return requestPage(command, ConsistencyLevel.ALL);
+    }
+
+    private Object requestPage(ListCommand command, ConsistencyLevel consistency) {
         var outcome = new CompletableFuture<Object>();
         var callback = new RequestCallback<PartitionPage>() {
             @Override
@@ -112,10 +149,7 @@ class ListingTest {
             }
         };
         var service = coordinator.getDataNode().getDataServices().getFirst();
-        coordinator
-                .getProcess()
-                .getLoop(0)
-                .execute(() -> service.listPartitions(command, ConsistencyLevel.ALL, callback));
+        coordinator.getProcess().getLoop(0).execute(() -> service.listPartitions(command, consistency, callback));
         return scenario.simulation.await(outcome);
     }
 }

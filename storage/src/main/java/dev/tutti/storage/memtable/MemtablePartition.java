@@ -2,8 +2,8 @@ package dev.tutti.storage.memtable;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.RowChunks;
+import dev.tutti.storage.rows.SingleChunk;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -63,24 +63,6 @@ record MemtablePartition(byte[] head, @Nullable RowTree tree) {
     }
 
     RowChunks openChunks() {
-        return tree == null ? new InlineChunk(head, getRowsStart()) : tree.openChunks();
-    }
-
-    private record InlineChunk(byte[] head, int rowsStart) implements RowChunks {
-        @Override
-        public boolean seekChunk(byte[] rowKey, RowCursor target) {
-            target.reset(head, rowsStart, head.length - rowsStart);
-            return true;
-        }
-
-        @Override
-        public boolean nextChunk(RowCursor target) {
-            return false;
-        }
-
-        @Override
-        public boolean previousChunk(RowCursor target) {
-            return false;
-        }
+        return tree == null ? new SingleChunk(head, getRowsStart()) : tree.openChunks();
     }
 }

@@ -54,6 +54,7 @@ public final class PartitionCache {
     private final byte[] @Nullable [] entries;
     private final int mask;
     private final int[] rangeGenerations;
+    private final DeletionSummaryCache summaries;
     private final RowSplice splice = new RowSplice();
     private final long maxCapacityBytes;
     private final int maxPartitionBytes;
@@ -62,7 +63,8 @@ public final class PartitionCache {
     private int entryCount;
     private int handStepCount;
 
-    public PartitionCache(long capacityBytes, int maxPartitionBytes, int rangeCount) {
+    PartitionCache(long capacityBytes, long summaryCapacityBytes, int maxPartitionBytes, int rangeCount) {
+        summaries = new DeletionSummaryCache(summaryCapacityBytes);
         int slotCount = Integer.highestOneBit(
                 Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT));
         tags = new int[slotCount];
@@ -133,6 +135,7 @@ public final class PartitionCache {
 
     /** Merges a write that has just become visible. */
     public void apply(Mutation mutation) {
+        summaries.apply(mutation);
         int slot = findSlot(mutation.key());
         byte[] entry = slot < 0 ? null : entries[slot];
         if (entry == null || isWide(entry)) {
@@ -162,13 +165,28 @@ public final class PartitionCache {
         capacityBytes = Math.max(maxCapacityBytes / MIN_CAPACITY_DIVISOR, maxCapacityBytes - byteCount);
     }
 
-    /** Forgets the ranges' partitions, in time independent of their number. */
+    /** Returns what is cached of wide partitions. Writes and invalidations reach it through this class. */
+    DeletionSummaryCache getSummaries() {
+        return summaries;
+    }
+
+    void remove(PartitionKey key) {
+        int slot = findSlot(key);
+        if (slot >= 0) {
+            remove(slot);
+        }
+    }
+
+    /** Forgets the ranges' partitions, in time independent of the number of small ones. */
     public void invalidate(BitSet ranges) {
         ranges.stream().forEach(range -> rangeGenerations[range]++);
+        if (!ranges.isEmpty()) {
+            summaries.invalidate(key -> ranges.get(Tokens.getRange(key.token(), rangeGenerations.length)));
+        }
     }
 
     public long getSizeBytes() {
-        return sizeBytes;
+        return sizeBytes + summaries.getSizeBytes();
     }
 
     private int getGeneration(PartitionKey key) {

@@ -1,11 +1,13 @@
 package dev.tutti.storage.read;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.FilePartition;
@@ -13,9 +15,11 @@ import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.WouldBlockException;
 import dev.tutti.storage.rows.MergedRows;
 import dev.tutti.storage.rows.RowChunks;
+import dev.tutti.storage.rows.SingleChunk;
 import dev.tutti.storage.rows.SliceIterator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,39 +27,50 @@ import org.jspecify.annotations.Nullable;
  * {@link WouldBlockException} if it may not block. Reusable; not thread-safe.
  */
 final class PartitionReader {
-    /** A partition of more blocks is read slice by slice, and is not cached. */
-    static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
-
     /** A read that merges more rows, such as one through many tombstones, starts over on a read thread. */
     private static final int MAX_LOOP_ROW_COUNT = 1024;
 
+    /** A summary takes about this many times the stored size of its range tombstones. */
+    private static final int MAX_SUMMARY_EXPANSION = 5;
+
     private final @Nullable BlockCache loopCache;
-    private final int maxWholePartitionBytes;
+    private final ReadLimits limits;
     private final List<FilePartition.Opener> openers = new ArrayList<>();
     private final List<FilePartition> filePartitions = new ArrayList<>();
+    private final AtomCursor atom = new AtomCursor();
     private final MergedRows rows = new MergedRows();
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private final ByteWriter wholePartition = new ByteWriter();
     private List<RowChunks> memtablePartitions = List.of();
     private boolean hasWholePartition;
+    private @Nullable DeletionSummary newSummary;
     private int mergedRowCount;
     private long takenBlockCount;
 
     /** @param loopCache null off the loop, where reads may block */
-    PartitionReader(@Nullable BlockCache loopCache, int maxWholePartitionBytes) {
+    PartitionReader(@Nullable BlockCache loopCache, ReadLimits limits) {
         this.loopCache = loopCache;
-        this.maxWholePartitionBytes = maxWholePartitionBytes;
+        this.limits = limits;
     }
 
-    /** @param isKnownWide whether loading the whole partition has failed before */
-    ReadResult read(ReadCommand command, List<RowChunks> memtables, List<LiveFile> files, boolean isKnownWide) {
+    /**
+     * @param isKnownWide whether loading the whole partition has failed before
+     * @param summary applies to command, and describes the same state as memtables and files
+     */
+    ReadResult read(
+            ReadCommand command,
+            List<RowChunks> memtables,
+            List<LiveFile> files,
+            boolean isKnownWide,
+            @Nullable DeletionSummary summary) {
+        newSummary = null;
         try {
             memtablePartitions = memtables;
             openFiles(command.key(), files);
             hasWholePartition = !isKnownWide && loadWholePartition();
             return hasWholePartition
                     ? builder.build(command, wholePartition.array(), 0, wholePartition.length())
-                    : readSlices(command);
+                    : readSlices(command, summary);
         } finally {
             memtablePartitions = List.of();
             filePartitions.clear();
@@ -65,6 +80,10 @@ final class PartitionReader {
     /** Stores what the last read learned about its partition, which must not have changed since. */
     void fillCache(PartitionCache cache, PartitionKey key) {
         cache.put(key, wholePartition.array(), wholePartition.length(), !hasWholePartition);
+        if (newSummary != null) {
+            cache.getSummaries().add(newSummary);
+            newSummary = null;
+        }
     }
 
     /** Returns the number of data blocks read since the last call. */
@@ -79,7 +98,7 @@ final class PartitionReader {
 
     /** Returns the memory that this reader keeps for blocks and for its result. */
     long getBufferBytes() {
-        long bufferBytes = builder.getBufferBytes();
+        long bufferBytes = builder.getBufferBytes() + (newSummary == null ? 0 : newSummary.getSizeBytes());
         for (int index = 0; index < openers.size(); index++) {
             bufferBytes += openers.get(index).getBufferBytes();
         }
@@ -100,14 +119,16 @@ final class PartitionReader {
 
     private boolean loadWholePartition() {
         for (FilePartition partition : filePartitions) {
-            if (partition.spansMoreThan(MAX_WHOLE_PARTITION_BLOCK_COUNT)) {
+            if (partition.spansMoreThan(ReadLimits.MAX_WHOLE_PARTITION_BLOCK_COUNT)) {
                 return false;
             }
         }
         wholePartition.clear();
+        int headerRowCount = 0;
         for (beginMerge(SliceIterator.WHOLE_PARTITION, false); rows.nextRow(); ) {
             RowCursor row = rows.getRow();
-            if (wholePartition.length() + row.rowLength() > maxWholePartitionBytes) {
+            if (wholePartition.length() + row.rowLength() > limits.maxWholePartitionBytes()
+                    || (!row.isRegular() && ++headerRowCount > limits.maxWholeHeaderRowCount())) {
                 return false;
             }
             wholePartition.writeBytes(row.array(), row.rowOffset(), row.rowLength());
@@ -115,20 +136,85 @@ final class PartitionReader {
         return true;
     }
 
-    private ReadResult readSlices(ReadCommand command) {
-        builder.begin(command);
+    private ReadResult readSlices(ReadCommand command, @Nullable DeletionSummary summary) {
+        builder.begin(command, summary == null ? null : summary.repaired().deletions());
         mergedRowCount = 0;
-        for (beginMerge(SliceIterator.HEADER, false); nextRow(); ) {
-            builder.addHeaderRow(rows.getRow());
-        }
-        for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
-            for (beginMerge(slice, command.isReversed()); nextRow(); ) {
-                if (!builder.addRegularRow(rows.getRow())) {
-                    return builder.finish();
-                }
+        int repairedCount = 0;
+        long repairedBytes = 0;
+        long headerBytes = 0;
+        for (beginHeader(summary); nextRow(); ) {
+            RowCursor row = rows.getRow();
+            builder.addHeaderRow(row);
+            headerBytes += row.rowLength();
+            if (DeletionSummary.isRepairedRangeTombstone(row, atom, command)) {
+                repairedCount++;
+                repairedBytes += row.rowLength();
             }
         }
+        RowSlice emptySlice = addRegularRows(command, summary);
+
+        boolean shouldAddRepaired = repairedCount >= limits.minSummarizedRowCount();
+        if ((shouldAddRepaired || emptySlice != null)
+                && headerBytes - (shouldAddRepaired ? repairedBytes : 0) <= DeletionSummary.MAX_HEADER_BYTES
+                && headerBytes * MAX_SUMMARY_EXPANSION < limits.summaryCacheBytes()) {
+            beginHeader(summary);
+            newSummary = DeletionSummary.create(
+                    command,
+                    summary == null ? DeletionSummary.Repaired.NONE : summary.repaired(),
+                    rows,
+                    shouldAddRepaired,
+                    Objects.requireNonNullElse(
+                            emptySlice, summary == null ? DeletionSummary.NO_ROWS : summary.emptySlice()));
+        }
         return builder.finish();
+    }
+
+    private void beginHeader(@Nullable DeletionSummary summary) {
+        if (summary == null) {
+            beginMerge(SliceIterator.HEADER, false);
+        } else {
+            rows.begin(false);
+            rows.addSource(new SliceIterator(new SingleChunk(summary.headerRows(), 0), SliceIterator.HEADER, false));
+        }
+    }
+
+    /** Returns the slice of the omitted rows with which the read began, if they are worth a summary. */
+    private @Nullable RowSlice addRegularRows(ReadCommand command, @Nullable DeletionSummary summary) {
+        boolean isReversed = command.isReversed();
+        RowSlice emptySlice = null;
+        boolean isInLeadingRun = true;
+        for (RowSlice slice : isReversed ? command.slices().reversed() : command.slices()) {
+            RowSlice examined = summary == null ? slice : summary.skipEmptyRows(slice, isReversed);
+            int rowCount = 0;
+            for (beginMerge(examined, isReversed); nextRow(); rowCount++) {
+                boolean isAdded = builder.addRegularRow(rows.getRow());
+                if (isInLeadingRun && builder.getOmittedRowCount() == rowCount) {
+                    isInLeadingRun = false;
+                    emptySlice = findEmptySlice(slice, isReversed, rows.getRow(), summary);
+                }
+                if (!isAdded) {
+                    return emptySlice;
+                }
+            }
+            if (isInLeadingRun) {
+                isInLeadingRun = false;
+                emptySlice = findEmptySlice(slice, isReversed, null, summary);
+            }
+        }
+        return emptySlice;
+    }
+
+    /** @param keptRow the first row of slice that was not omitted, or null if all were */
+    private @Nullable RowSlice findEmptySlice(
+            RowSlice slice, boolean isReversed, @Nullable RowCursor keptRow, @Nullable DeletionSummary summary) {
+        if (builder.getOmittedRowCount() < limits.minSummarizedRowCount()) {
+            return null;
+        }
+        RowSlice earlier = summary != null && summary.coversStart(slice, isReversed) ? summary.emptySlice() : slice;
+        return isReversed
+                ? new RowSlice(
+                        keptRow == null ? slice.start() : RowKeys.computeSuccessor(keptRow.copyKey()), earlier.end())
+                : new RowSlice(earlier.start(), keptRow == null ? slice.end() : keptRow.copyKey());
     }
 
     private boolean nextRow() {
@@ -140,6 +226,9 @@ final class PartitionReader {
 
     private void beginMerge(RowSlice slice, boolean isReversed) {
         rows.begin(isReversed);
+        if (slice.isEmpty()) {
+            return;
+        }
         for (RowChunks partition : memtablePartitions) {
             rows.addSource(new SliceIterator(partition, slice, isReversed));
         }

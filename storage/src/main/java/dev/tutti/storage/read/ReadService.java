@@ -36,15 +36,12 @@ public final class ReadService {
     private static final int MAX_IDLE_READER_COUNT = 64;
     private static final int MAX_IDLE_READER_BYTES = 96 << 10;
 
-    /** The part of the partition cache's budget that holds blocks of large partitions. */
-    private static final double BLOCK_CACHE_SHARE = 1.0 / 16;
-
     private final StorageTasks tasks;
     private final Catalog catalog;
     private final DamageTracker damage;
     private final FileStore store;
     private final PartitionCache cache;
-    private final int maxCachedPartitionBytes;
+    private final ReadLimits limits;
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private final PartitionReader loopReader;
     private final RangeReader loopRangeReader;
@@ -62,13 +59,15 @@ public final class ReadService {
         this.tasks = tasks;
         this.catalog = catalog;
         this.damage = damage;
-        maxCachedPartitionBytes = PartitionReader.MAX_WHOLE_PARTITION_BLOCK_COUNT * settings.blockBytes();
-        long blockCacheBytes = (long) (settings.partitionCacheBytes() * BLOCK_CACHE_SHARE);
+        limits = ReadLimits.of(settings);
         cache = new PartitionCache(
-                settings.partitionCacheBytes() - blockCacheBytes, maxCachedPartitionBytes, settings.rangeCount());
+                settings.partitionCacheBytes() - limits.blockCacheBytes() - limits.summaryCacheBytes(),
+                limits.summaryCacheBytes(),
+                limits.maxWholePartitionBytes(),
+                settings.rangeCount());
         rangeCount = settings.rangeCount();
-        var blockCache = new BlockCache(blockCacheBytes, settings.blockBytes());
-        loopReader = new PartitionReader(blockCache, maxCachedPartitionBytes);
+        var blockCache = new BlockCache(limits.blockCacheBytes(), settings.blockBytes());
+        loopReader = new PartitionReader(blockCache, limits);
         loopRangeReader = new RangeReader(blockCache, rangeCount);
     }
 
@@ -84,7 +83,11 @@ public final class ReadService {
         }
         cacheHitCount++;
         int rowsStart = PartitionCache.getRowsStart(entry);
-        callback.onResult(builder.build(command, entry, rowsStart, PartitionCache.getRowsEnd(entry) - rowsStart));
+        ReadResult result = builder.build(command, entry, rowsStart, PartitionCache.getRowsEnd(entry) - rowsStart);
+        if (builder.getHeaderRowCount() > limits.maxWholeHeaderRowCount()) {
+            cache.remove(command.key());
+        }
+        callback.onResult(result);
     }
 
     /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
@@ -119,11 +122,12 @@ public final class ReadService {
     private void readOnLoop(ReadCommand command, boolean isKnownWide, ReadCallback callback) {
         View view = catalog.getView();
         List<RowChunks> memtables = snapshotMemtables(view, command.key());
+        DeletionSummary summary = cache.getSummaries().find(command);
         ReadResult result;
         try {
-            result = loopReader.read(command, memtables, view.files(), isKnownWide);
+            result = loopReader.read(command, memtables, view.files(), isKnownWide, summary);
         } catch (WouldBlockException e) {
-            readFromDisk(command, memtables, isKnownWide, callback);
+            readFromDisk(command, memtables, isKnownWide, summary, callback);
             return;
         } catch (DamagedBlockException e) {
             failRead(e, callback);
@@ -151,17 +155,20 @@ public final class ReadService {
     }
 
     private void readFromDisk(
-            ReadCommand command, List<RowChunks> memtables, boolean isKnownWide, ReadCallback callback) {
+            ReadCommand command,
+            List<RowChunks> memtables,
+            boolean isKnownWide,
+            @Nullable DeletionSummary summary,
+            ReadCallback callback) {
         if (!checkDiskCapacity(callback)) {
             return;
         }
         diskReadCount++;
         Memtable activeMemtable = catalog.getView().memtables().getLast();
         Object version = activeMemtable.getVersion(command.key());
-        PartitionReader reader =
-                idleDiskReaders.isEmpty() ? new PartitionReader(null, maxCachedPartitionBytes) : idleDiskReaders.pop();
+        PartitionReader reader = idleDiskReaders.isEmpty() ? new PartitionReader(null, limits) : idleDiskReaders.pop();
         runOnReadThread(
-                view -> reader.read(command, memtables, view.files(), isKnownWide),
+                view -> reader.read(command, memtables, view.files(), isKnownWide, summary),
                 (view, hasSucceeded) -> {
                     if (hasSucceeded
                             && catalog.isCurrent(view)

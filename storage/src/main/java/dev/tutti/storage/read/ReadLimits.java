@@ -1,0 +1,35 @@
+package dev.tutti.storage.read;
+
+import dev.tutti.storage.StorageSettings;
+
+/**
+ * The sizes that decide how a partition is read and what is cached of it.
+ *
+ * @param maxWholePartitionBytes a larger partition is wide: it is read slice by slice, and its rows are not cached
+ * @param maxWholeHeaderRowCount a partition with more header rows is wide too
+ * @param minSummarizedRowCount a read makes a {@link DeletionSummary} if that spares the next one this many rows
+ */
+record ReadLimits(
+        int maxWholePartitionBytes,
+        int maxWholeHeaderRowCount,
+        int minSummarizedRowCount,
+        long blockCacheBytes,
+        long summaryCacheBytes) {
+    static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
+
+    /** The blocks of wide partitions and their summaries each get this part of the partition cache's budget. */
+    private static final int SIDE_CACHE_DIVISOR = 16;
+
+    private static final int BLOCK_BYTES_PER_SUMMARIZED_ROW = 128;
+    private static final int BLOCK_BYTES_PER_HEADER_ROW = 64;
+
+    static ReadLimits of(StorageSettings settings) {
+        long sideCacheBytes = settings.partitionCacheBytes() / SIDE_CACHE_DIVISOR;
+        return new ReadLimits(
+                MAX_WHOLE_PARTITION_BLOCK_COUNT * settings.blockBytes(),
+                Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_HEADER_ROW),
+                Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_SUMMARIZED_ROW),
+                sideCacheBytes,
+                sideCacheBytes);
+    }
+}

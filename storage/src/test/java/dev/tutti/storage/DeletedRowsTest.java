@@ -1,0 +1,156 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.TestMutations.COLUMN_ID;
+import static dev.tutti.storage.TestMutations.createDelete;
+import static dev.tutti.storage.TestMutations.createInsert;
+import static dev.tutti.storage.TestMutations.createMutation;
+import static dev.tutti.storage.TestMutations.createRowKey;
+import static dev.tutti.storage.TestMutations.createSlice;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowSlice;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Reads do not examine again what an earlier read found deleted, and return the same rows as if they did. */
+class DeletedRowsTest {
+    private static final long SECOND = 1_000_000;
+    private static final PartitionKey KEY = TestMutations.createKey(0);
+    private static final int ROW_COUNT = 60;
+
+    private final EngineFixture fixture = new EngineFixture(
+            1,
+            new StorageSettings(
+                    EngineFixture.RANGE_COUNT,
+                    64 << 20,
+                    4 << 20,
+                    1 << 20,
+                    256,
+                    32 << 10,
+                    64 << 20,
+                    8 << 20,
+                    0,
+                    0,
+                    500_000_000));
+    private final ReferenceStore model = new ReferenceStore(new TreeMap<>());
+
+    @Test
+    void readsRowBehindDeletedRowsFromOneBlock() {
+        assertFewBlocksAfterFirstRead(row -> createDelete(KEY, createRowKey(row), 1));
+    }
+
+    @Test
+    void readsRowBehindRangeTombstonesFromOneBlock() {
+        assertFewBlocksAfterFirstRead(
+                row -> createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(row, row + 1)), 1));
+    }
+
+    private void assertFewBlocksAfterFirstRead(IntFunction<Mutation> createDeletion) {
+        int deletedCount = 1_500;
+        Mutation insert = createInsert(KEY, deletedCount, 1);
+        var mutations = new ArrayList<>(List.of(insert));
+        IntStream.range(0, deletedCount).mapToObj(createDeletion).forEach(mutations::add);
+        fixture.writeFile(mutations);
+        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0, List.of(), 1);
+        fixture.await(fixture.startRead(command));
+        long blockCount = fixture.engine.getStatistics().readBlockCount();
+
+        ReadResult result = fixture.await(fixture.startRead(command));
+
+        assertThat(result.rows()).isEqualTo(insert.rows());
+        assertThat(fixture.engine.getStatistics().readBlockCount() - blockCount).isLessThanOrEqualTo(1);
+    }
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 40);
+    }
+
+    /** Timestamps are unrelated to stamps, and the reads' watermarks, clocks and dropped columns go back and forth. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void matchesReferenceStoreWhileRowsAreDeletedAndRewritten(int seed) {
+        var random = new SplittableRandom(seed);
+        fixture.disk.setCacheMissProbability(random.nextDouble(0.5));
+        var checks = new ArrayList<CompletableFuture<Void>>();
+        for (int second = 100; second < 1_500; second++) {
+            int choice = random.nextInt(200);
+            if (choice < 80) {
+                Mutation mutation = createWrite(random, second);
+                fixture.write(mutation);
+                model.apply(mutation);
+            } else if (choice < 196) {
+                ReadCommand command = createRead(random, second);
+                ReadResult expected = model.read(command);
+                checks.add(fixture.startRead(command)
+                        .thenAccept(actual -> assertThat(actual.rows()).isEqualTo(expected.rows())));
+            } else if (choice < 198) {
+                fixture.await(fixture.engine.flush());
+            } else if (choice < 199) {
+                Mutation mutation = createWrite(random, second);
+                fixture.await(fixture.stage(List.of(mutation)).commit());
+                model.apply(mutation);
+            } else {
+                fixture.await(fixture.engine.discard(null, EngineFixture.ALL_RANGES, Long.MAX_VALUE));
+                model.discard(_ -> true, Long.MAX_VALUE);
+            }
+        }
+        checks.forEach(fixture::await);
+    }
+
+    private static Mutation createWrite(RandomGenerator random, int second) {
+        long timestamp = (second - random.nextInt(random.nextInt(4) == 0 ? 100 : 2)) * SECOND;
+        int row = random.nextInt(ROW_COUNT);
+        int choice = random.nextInt(100);
+        Mutation mutation;
+        if (choice < 1) {
+            mutation = createDelete(KEY, RowKeys.getPartitionTombstoneKey(), timestamp);
+        } else if (choice < 25) {
+            int start = row / 4 * 4;
+            RowSlice slice = createSlice(start, start + 4 * random.nextInt(1, 3));
+            mutation = createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), timestamp);
+        } else if (choice < 65) {
+            mutation = createDelete(KEY, createRowKey(row), timestamp);
+        } else if (choice < 90) {
+            byte[] rowKey = choice < 70 ? RowKeys.getStaticKey() : createRowKey(row);
+            long expirySeconds = second + random.nextLong(30);
+            mutation = createMutation(
+                    KEY,
+                    rowKey,
+                    0,
+                    writer -> writer.writeCell(COLUMN_ID, null, timestamp, expirySeconds, new byte[1], 0, 1));
+        } else {
+            mutation = createInsert(KEY, row, timestamp);
+        }
+        mutation.assignStamp(second * SECOND);
+        return mutation;
+    }
+
+    private static ReadCommand createRead(RandomGenerator random, int second) {
+        int[] bounds = random.ints(0, ROW_COUNT).distinct().limit(4).sorted().toArray();
+        List<RowSlice> slices = random.nextBoolean()
+                ? List.of(RowSlice.ALL)
+                : List.of(createSlice(bounds[0], bounds[1]), createSlice(bounds[2], bounds[3]));
+        return new ReadCommand(
+                KEY,
+                slices,
+                random.nextBoolean(),
+                random.nextInt(1, 10),
+                second - random.nextInt(10),
+                random.nextInt(10) == 0 ? List.of(COLUMN_ID) : List.of(),
+                (second - random.nextInt(20)) * SECOND);
+    }
+}
