@@ -43,10 +43,13 @@ public final class ShardRouter implements DataService {
 
     @Override
     public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        if (!checkClock(callback)) {
+            return;
+        }
         int shard = getShard(mutation.key());
         if (shard == homeShard) {
             home.write(mutation, consistency, callback);
-        } else if (checkClock(callback)) {
+        } else {
             Link link = links[shard];
             link.outbound.execute(() ->
                     link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
@@ -63,10 +66,13 @@ public final class ShardRouter implements DataService {
             @Nullable ListingScope listing,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
+        if (!checkClock(callback)) {
+            return;
+        }
         int shard = getShard(command.key());
         if (shard == homeShard) {
             home.read(command, listing, consistency, callback);
-        } else if (checkClock(callback)) {
+        } else {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
                     command, listing, consistency, new ReturningCallback<>(link.inbound, callback)));
@@ -76,6 +82,9 @@ public final class ShardRouter implements DataService {
     @Override
     public void listPartitions(
             ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        if (!checkClock(callback)) {
+            return;
+        }
         home.admitListing(
                 callback,
                 admitted -> new PartitionLister(
@@ -93,7 +102,7 @@ public final class ShardRouter implements DataService {
         return density;
     }
 
-    /** The caller has just read the clock, and a wrong one may be corrected before the owning shard checks it. */
+    /** The caller has just read the clock, and a wrong one may be corrected while the request waits in a queue. */
     private boolean checkClock(RequestCallback<?> callback) {
         boolean isTrusted = home.shard.cluster().isClockTrusted();
         if (!isTrusted) {
