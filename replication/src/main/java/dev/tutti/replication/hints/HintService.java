@@ -174,8 +174,8 @@ public final class HintService {
             }
             return shard.loop()
                     .delay(isAbandoned ? MAX_OUTAGE_NANOS / 3 : RETRY_DELAY_NANOS)
-                    .thenApply(_ -> continueIf(
-                            !isAbandoned || shard.metadata().get().getNodeByAddress(target.address()) != null));
+                    .thenApply(_ ->
+                            continueIf(!isAbandoned || shard.metadata().get().hasEndpoint(target)));
         }
 
         private boolean continueIf(boolean hasWork) {

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
@@ -45,7 +46,8 @@ final class PeerProber {
     }
 
     private void sendProbe(Peer peer) {
-        if (shard.metadata().get().getNode(peer.nodeId) == null) {
+        ClusterMetadata metadata = shard.metadata().get();
+        if (metadata.getNode(peer.nodeId) == null || !metadata.hasEndpoint(peer.endpoint)) {
             stopProbing(peer);
             return;
         }

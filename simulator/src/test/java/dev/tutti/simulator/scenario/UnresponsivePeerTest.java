@@ -67,6 +67,30 @@ class UnresponsivePeerTest {
         assertThat(readTargets).isNotEmpty().doesNotContain(preferredAddress);
     }
 
+    @Test
+    void stopsProbingTheAddressOfReplacedNode() {
+        SimulatedNode destroyed = scenario.getNode(2);
+        SimulatedNode replacement = scenario.cluster.addNode(destroyed.getRack());
+        destroyed.getMachine().losePower();
+        destroyed.retire();
+        assertThat(write(ConsistencyLevel.ALL, 1)).isEqualTo(Outcome.UNKNOWN);
+        replacement.setReplacedAddress(destroyed.getAddress());
+        replacement.start();
+        scenario.converge();
+        scenario.simulation.runFor(TIMEOUT.multipliedBy(2));
+
+        // The network carries messages only to an endpoint that is bound.
+        var _ = destroyed.getMachine().startProcess().getTransport(0);
+        var methods = new ArrayList<String>();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.target().address().equals(destroyed.getAddress())
+                        && methods.add(message.getRpcMethod()));
+        scenario.simulation.runFor(TIMEOUT.multipliedBy(2));
+
+        assertThat(methods).isEmpty();
+    }
+
     private void dropShardMessagesTo(String... addresses) {
         scenario.simulation.getNetwork().setDropFilter(message -> {
             Endpoint target = message.target();
