@@ -18,6 +18,9 @@ import java.util.stream.LongStream;
 final class DriverPlacement {
     private static final int RANGE_COUNT = ClusterSettings.DEFAULT.rangeCount();
 
+    /** Nodes advertise tokens only this close to the end of a range. */
+    private static final long ADVERTISED_TOKEN_SPAN = 1 << 20;
+
     private DriverPlacement() {}
 
     /** Waits until the session has learned of the latest change by itself. */
@@ -38,8 +41,8 @@ final class DriverPlacement {
     }
 
     /**
-     * Returns the first and the middle token of each of the ring's ranges that joinedRange covers. The middle of
-     * joinedRange itself may be a range's last token, where nodes advertise theirs and a driver's walk skips some.
+     * Returns tokens at the start, middle and end of each of the ring's ranges that joinedRange covers. None lies among
+     * the advertised tokens, where a driver's walk skips nodes.
      */
     private static LongStream listSampleTokens(Placement.Range joinedRange) {
         return IntStream.rangeClosed(
@@ -49,7 +52,8 @@ final class DriverPlacement {
                 .flatMapToLong(range -> {
                     long firstToken = Tokens.getFirstToken(range, RANGE_COUNT);
                     long lastToken = Tokens.getLastToken(range, RANGE_COUNT);
-                    return LongStream.of(firstToken, firstToken + (lastToken - firstToken) / 2);
+                    return LongStream.of(
+                            firstToken, firstToken + (lastToken - firstToken) / 2, lastToken - ADVERTISED_TOKEN_SPAN);
                 });
     }
 

@@ -13,9 +13,9 @@ public final class BackgroundController {
     static final double MIN_SHARE = 0.2;
 
     static final double MAX_SHARE = 2;
+    static final double SHARE_INCREMENT = 0.05;
 
     private static final double MAX_SLOW_FRACTION = 0.01;
-    private static final double SHARE_INCREMENT = 0.05;
     private static final double SHARE_DECREASE_FACTOR = 0.7;
 
     /** Fewer slow requests than this in a period say nothing about load. */

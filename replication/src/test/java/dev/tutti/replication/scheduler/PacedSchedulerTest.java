@@ -45,8 +45,9 @@ class PacedSchedulerTest {
         startEndlessJob(JobKind.REPAIR);
         startEndlessJob(JobKind.COMPACTION);
 
-        assertThat(measureShare())
-                .isBetween(0.95 * BackgroundController.MIN_SHARE, 1.5 * BackgroundController.MIN_SHARE);
+        // The controller tries one increment above the minimum in every second period.
+        double expectedShare = BackgroundController.MIN_SHARE + BackgroundController.SHARE_INCREMENT / 2;
+        assertThat(measureShare()).isCloseTo(expectedShare, withinPercentage(5));
     }
 
     @Test
