@@ -11,6 +11,8 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -38,18 +40,40 @@ final class RingReconciler {
     private void planTargetRing() {
         List<NodeInfo> nodes = filterPlaceable(draft.nodes.values());
         SortedSet<Integer> factors = collectFactors(draft.keyspaces.values());
-        if (collectIds(nodes)
-                        .equals(collectIds(filterPlaceable(draft.base.topology().nodes())))
+        List<Integer> nodeIds = collectIds(nodes);
+        List<Integer> previousIds =
+                collectIds(filterPlaceable(draft.base.topology().nodes()));
+        if (nodeIds.equals(previousIds)
                 && RingPlanner.getMaxSlotCount(factors)
                         == RingPlanner.getMaxSlotCount(
                                 collectFactors(draft.base.schema().keyspaces()))) {
             return;
         }
         // Planning from the settled ring, not from the last target, takes back the moves that are no longer needed.
-        RangeTable<int[]> base = draft.base.schema().keyspaces().isEmpty()
-                ? RingPlanner.createEmptyRing(draft.identity.rangeCount())
-                : draft.settledRing;
+        RangeTable<int[]> base = draft.settledRing;
+        if (draft.base.schema().keyspaces().isEmpty()) {
+            base = RingPlanner.createEmptyRing(draft.identity.rangeCount());
+        } else if (Set.copyOf(previousIds).containsAll(nodeIds)) {
+            base = keepSuccessors(Set.copyOf(nodeIds));
+        }
         draft.targetRing = RingPlanner.planRing(base, nodes, factors);
+    }
+
+    /**
+     * Returns the settled ring with each departing node replaced by the staying one that already succeeds it. A further
+     * departure only adds to that node's share, so planning its ranges anew would abandon fills for nothing.
+     */
+    private RangeTable<int[]> keepSuccessors(Set<Integer> stayingIds) {
+        return RangeTable.generate(draft.identity.rangeCount(), range -> {
+            int[] settled = draft.settledRing.get(range);
+            PrimitiveIterator.OfInt successors = Arrays.stream(draft.targetRing.get(range))
+                    .filter(nodeId -> stayingIds.contains(nodeId)
+                            && Arrays.stream(settled).noneMatch(id -> id == nodeId))
+                    .iterator();
+            return Arrays.stream(settled)
+                    .map(nodeId -> !stayingIds.contains(nodeId) && successors.hasNext() ? successors.nextInt() : nodeId)
+                    .toArray();
+        });
     }
 
     private KeyspaceMetadata retargetKeyspace(KeyspaceMetadata keyspace) {

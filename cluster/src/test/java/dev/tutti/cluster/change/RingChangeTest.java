@@ -16,6 +16,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.FillTask;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,6 +77,22 @@ class RingChangeTest {
             assertThat(cancelled.getNodes()).isEqualTo(stable.getNodes());
             assertThat(cancelled.computeAdvertisedTokens()).isEqualTo(stable.computeAdvertisedTokens());
         }
+    }
+
+    @Test
+    void laterDecommissionKeepsFillsOfStayingNodes() {
+        ClusterMetadata metadata = apply(createCluster(256, 4, 4, 4), createKeyspace("music", 3));
+        var startedFills = new HashSet<List<Integer>>();
+        for (int leavingId = 7; leavingId <= 12; leavingId++) {
+            metadata = apply(metadata, new RingChange.Decommission(leavingId));
+            for (int nodeId = 1; nodeId <= 6; nodeId++) {
+                for (FillTask task : metadata.getFillTasks(nodeId)) {
+                    startedFills.add(List.of(nodeId, task.range()));
+                }
+            }
+        }
+
+        assertThat(startedFills).hasSize(256 * 3 / 2);
     }
 
     @Test
