@@ -12,7 +12,7 @@ final class Peer {
         AVOIDED,
         /** It is starting, and so slow until its code is compiled, or about to stop. */
         NOT_SERVING,
-        /** It lacked a recent write that this read has seen elsewhere. */
+        /** It lacked a recent write that this read has seen elsewhere, or is joining or leaving the range. */
         LAGGING,
         /** It offered this read an answer that is only vouched for. */
         VOUCHED,

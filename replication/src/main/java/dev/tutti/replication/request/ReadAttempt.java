@@ -141,6 +141,10 @@ abstract class ReadAttempt extends Attempt {
         }
         Peer peer = route.peers[slot];
         Peer.Rank rank = peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos());
+        // Replacing a retained replica takes a filling one, which may lack the partition and then needs a read repair.
+        if (rank != Peer.Rank.SILENT && (route.getRetainedMask() & (1 << slot)) == 0) {
+            return Peer.Rank.LAGGING;
+        }
         return rank != Peer.Rank.SILENT && coordinator.shard.cluster().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
                 ? Peer.Rank.NOT_SERVING
                 : rank;
