@@ -132,33 +132,43 @@ final class StateStore {
     CompletableFuture<Void> save(ReplicaTable table) {
         var capture = new Capture(table.getReplicas());
         capture.addReplicas(Integer.MAX_VALUE);
-        return write(table, capture);
+        return write(table, capture).thenRun(() -> capture.publishStamps(Integer.MAX_VALUE));
     }
 
     /**
-     * Like {@link #save}, but reads sliceSize replicas per task. Whatever must be durable at once, such as a rebuild or a change of
-     * replicas, calls {@link #save} in the meantime. The earlier slices are then obsolete, and nothing is written.
+     * Like {@link #save}, but reads and updates sliceSize replicas per task. Whatever must be durable at once, such as a rebuild or a change of
+     * replicas, calls {@link #save} in the meantime. The earlier slices are then obsolete, and nothing more is done.
      *
      * @param isStopped whether storage may no longer be written
      */
     CompletableFuture<Void> saveInSlices(ReplicaTable table, EventLoop loop, int sliceSize, BooleanSupplier isStopped) {
         var capture = new Capture(table.getReplicas());
         long initialSaveCount = saveCount;
+        return runSlices(loop, () -> capture.addReplicas(sliceSize)).thenCompose(_ -> {
+            if (saveCount != initialSaveCount || isStopped.getAsBoolean()) {
+                return CompletableFuture.completedFuture(null);
+            }
+            CompletableFuture<?> written = write(table, capture);
+            long ownSaveCount = saveCount;
+            return written.thenCompose(
+                    _ -> runSlices(loop, () -> saveCount == ownSaveCount && capture.publishStamps(sliceSize)));
+        });
+    }
+
+    /** Runs slice until it returns false. A timer, unlike a task, lets the sockets have their turn in between. */
+    private static CompletableFuture<Void> runSlices(EventLoop loop, BooleanSupplier slice) {
         return Futures.repeatWhile(
-                        loop,
-                        () -> capture.addReplicas(sliceSize)
-                                ? loop.delay(0).thenApply(_ -> true)
-                                : CompletableFuture.completedFuture(false))
-                .thenCompose(_ -> saveCount == initialSaveCount && !isStopped.getAsBoolean()
-                        ? write(table, capture)
-                        : CompletableFuture.completedFuture(null));
+                loop,
+                () -> slice.getAsBoolean()
+                        ? loop.delay(0).thenApply(_ -> true)
+                        : CompletableFuture.completedFuture(false));
     }
 
     CompletableFuture<Void> saveWitnesses(ReplicaTable table) {
         return putIfChanged(WITNESSES_KEY, collectWitnesses(table));
     }
 
-    private CompletableFuture<Void> write(ReplicaTable table, Capture capture) {
+    private CompletableFuture<?> write(ReplicaTable table, Capture capture) {
         saveCount++;
         var puts = new ArrayList<CompletableFuture<Void>>();
         for (String key : List.copyOf(lastValues.keySet())) {
@@ -175,7 +185,7 @@ final class StateStore {
         }
         puts.add(saveWitnesses(table));
         puts.add(storage.awaitDurable());
-        return Futures.collect(puts).thenRun(capture::publishStamps);
+        return Futures.collect(puts);
     }
 
     /** The state of replicas as it is logged. */
@@ -186,6 +196,7 @@ final class StateStore {
         private final Int2ObjectHashMap<ColumnCodec.Encoder<RangeReplica>> encodersByKeyspaceId =
                 new Int2ObjectHashMap<>();
         private int addedCount;
+        private int publishedCount;
 
         Capture(List<RangeReplica> replicas) {
             this.replicas = replicas;
@@ -210,14 +221,17 @@ final class StateStore {
                     (int _) -> new ColumnCodec.Encoder<>(COLUMN_COUNT, StateStore::describeReplica));
         }
 
-        void publishStamps() {
-            for (int index = 0; index < replicas.size(); index++) {
+        /** Raises the durable stamps of up to maxCount more replicas, and returns whether any remain. */
+        boolean publishStamps(int maxCount) {
+            for (int count = 0; count < maxCount && publishedCount < replicas.size(); count++) {
+                int index = publishedCount++;
                 RangeReplica replica = replicas.get(index);
                 // A rebuild may have reset completeStamp in the meantime.
                 replica.durableCompleteStamp =
                         Math.min(Math.max(replica.durableCompleteStamp, completeStamps[index]), replica.completeStamp);
                 replica.raiseDurableWatermark(watermarks[index]);
             }
+            return publishedCount < replicas.size();
         }
     }
 
