@@ -19,27 +19,37 @@ import org.slf4j.LoggerFactory;
  */
 final class PullScheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(PullScheduler.class);
-    private static final int MAX_PULLS_PER_LANE = 2;
 
     private static final int MAX_BATCH_GROWTH = 4;
-    /** Batches are sized to hold about this many rows, which bounds the work that a failure wastes. */
-    private static final long TARGET_BATCH_ROW_COUNT = 1_000_000;
+    /**
+     * A batch becomes a file, and a failure wastes it. Many small files would have to be merged, so batches grow from
+     * the least size to the greatest with the rows that their lane has received without a break.
+     */
+    private static final long MIN_BATCH_ROW_COUNT = 1_000_000;
+
+    private static final long MAX_BATCH_ROW_COUNT = 16_000_000;
+    private static final int RECEIVED_ROWS_PER_BATCH_ROW = 4;
 
     private enum LaneKind {
-        RECENT(256),
-        BACKLOG(16),
-        SNAPSHOT(1);
+        RECENT(256, 2),
+        BACKLOG(16, 2),
+        SNAPSHOT(1, 4);
 
         private final int initialRangeCount;
+        private final int maxPullCount;
 
-        LaneKind(int initialRangeCount) {
+        LaneKind(int initialRangeCount, int maxPullCount) {
             this.initialRangeCount = initialRangeCount;
+            this.maxPullCount = maxPullCount;
         }
     }
 
     private static final class Lane {
         private final List<Pull> runningPulls = new ArrayList<>();
         private int batchRangeCount;
+
+        /** Since the last pull that failed or found nothing to receive. */
+        private long receivedRowCount;
         /** The search for the next batch starts after this replica, so that every range gets its turn. */
         private long lastReplicaId;
     }
@@ -86,7 +96,7 @@ final class PullScheduler {
     void startPulls(List<RangeReplica> replicas, boolean includesSettled) {
         long nowNanos = context.getNowNanos();
         lanes.forEach((kind, lane) -> {
-            while (lane.runningPulls.size() < MAX_PULLS_PER_LANE) {
+            while (lane.runningPulls.size() < kind.maxPullCount) {
                 List<Link> batch = collectBatch(replicas, kind, lane, includesSettled, nowNanos);
                 if (batch.isEmpty()) {
                     return;
@@ -199,7 +209,7 @@ final class PullScheduler {
                                 response.stamp(),
                                 pull.getReceivedRowCount(),
                                 pull.getSourceRowCount());
-                        resizeBatch(lane, links.size(), pull.getSourceRowCount());
+                        resizeBatch(lane, links.size(), pull);
                     } else {
                         recordFailure(lane, peer, failure);
                     }
@@ -261,6 +271,7 @@ final class PullScheduler {
         LOGGER.debug("pull from {} failed: {}", peer.endpoint, peer.lastFailure);
         peer.isRoundRequested = true;
         lane.batchRangeCount = Math.max(1, lane.batchRangeCount / 2);
+        lane.receivedRowCount = 0;
         delayPulls(peer);
     }
 
@@ -268,8 +279,12 @@ final class PullScheduler {
         peer.nextPullNanos = context.getNowNanos() + context.settings().getTickNanos();
     }
 
-    private void resizeBatch(Lane lane, int rangeCount, long rowCount) {
-        long fittingCount = TARGET_BATCH_ROW_COUNT * rangeCount / Math.max(1, rowCount);
+    private void resizeBatch(Lane lane, int rangeCount, Pull pull) {
+        lane.receivedRowCount =
+                pull.getReceivedRowCount() == 0 ? 0 : lane.receivedRowCount + pull.getReceivedRowCount();
+        long targetRowCount = Math.clamp(
+                lane.receivedRowCount / RECEIVED_ROWS_PER_BATCH_ROW, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
+        long fittingCount = targetRowCount * rangeCount / Math.max(1, pull.getSourceRowCount());
         int maxCount = Math.min(context.settings().transfer().maxRangeCount(), MAX_BATCH_GROWTH * lane.batchRangeCount);
         lane.batchRangeCount = Math.clamp(fittingCount, 1, maxCount);
     }

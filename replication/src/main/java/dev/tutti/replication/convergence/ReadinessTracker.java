@@ -110,7 +110,7 @@ final class ReadinessTracker {
     }
 
     private boolean isFilled(RangeReplica replica, FillTask task) {
-        if (replica.getReadReadiness() == ReadReadiness.NOT_READY) {
+        if (replica.step != Step.ROUNDS || replica.getReadReadiness() == ReadReadiness.NOT_READY) {
             return false;
         }
         // The sources must be past every write that this replica acknowledged and then discarded, or may have lost.

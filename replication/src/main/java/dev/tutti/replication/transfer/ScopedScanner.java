@@ -41,8 +41,10 @@ final class ScopedScanner implements AutoCloseable {
         PartitionKey partition = scope.partition();
         PartitionKey afterKey =
                 partition == null ? null : new PartitionKey(partition.tableId(), partition.token(), Bytes.EMPTY);
+        // Stamps are positive, and without a bound storage does not parse the atoms.
+        long minStampExclusive = lowestMinStamp > 0 ? lowestMinStamp : ScanRequest.ALL_STAMPS;
         scanner = context.storage()
-                .openScanner(new ScanRequest(scope.tableIds(), scope.getRangeSet(), lowestMinStamp, afterKey));
+                .openScanner(new ScanRequest(scope.tableIds(), scope.getRangeSet(), minStampExclusive, afterKey));
     }
 
     /** Moves to the next row and returns whether there is one. */

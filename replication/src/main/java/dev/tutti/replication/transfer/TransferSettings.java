@@ -24,7 +24,7 @@ public record TransferSettings(
         int maxSessionCount,
         Duration timeout) {
     public static final TransferSettings DEFAULT =
-            new TransferSettings(256 << 10, 128 << 10, 2 << 20, 128 << 20, 1 << 20, 512, 32, Duration.ofSeconds(5));
+            new TransferSettings(256 << 10, 128 << 10, 2 << 20, 1 << 30, 1 << 20, 512, 32, Duration.ofSeconds(5));
 
     /** Settings under which a few rows take several pages and files, for simulation. */
     public static final TransferSettings TINY =
