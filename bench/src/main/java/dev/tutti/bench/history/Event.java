@@ -1,30 +1,17 @@
 package dev.tutti.bench.history;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 
 /**
  * One request and its outcome, as the client saw them. A partition has {@link #ROW_COUNT} rows of two cells; cell
- * {@code 2 * row + column} has that bit index in {@code cellMask}.
+ * {@code 2 * row + column} has that bit index in a cell mask.
  *
- * @param cellMask the cells that a write sets or deletes, or that a read selects
- * @param value the value that an update gives to all its cells; unique among all writes
- * @param timestampMicros the client timestamp of a write
- * @param limit the LIMIT of a read, or 0
- * @param pageSize the rows per page of a read, or 0 for the driver's default
- * @param reversed whether a read asks for descending row order
  * @param startMicros the recorder's Unix time before the request was sent
  * @param rows the result of a successful read, in the order received
  */
 public record Event(
-        Type type,
-        long key,
-        int cellMask,
-        long value,
-        long timestampMicros,
-        int limit,
-        int pageSize,
-        boolean reversed,
-        Level level,
+        @JsonUnwrapped Request request,
         long startMicros,
         long endMicros,
         Outcome outcome,
@@ -79,12 +66,8 @@ public record Event(
         return (cellMask >> cell & 1) == 1;
     }
 
-    /** A LIMIT or a small page may take several round trips, and then only each row is read atomically. */
-    boolean isReadAtomically() {
-        return limit == 0 && pageSize == 0;
-    }
-
-    boolean hasEffect() {
-        return type == Type.UPDATE || type == Type.DELETE;
+    /** Returns an event that no client sent, which has succeeded at time 0. */
+    static Event createSynthetic(Request request) {
+        return new Event(request, 0, 0, Outcome.SUCCESS, "", List.of());
     }
 }

@@ -69,9 +69,9 @@ public record HistoryChecker(
         for (int index = 0; index < files.size(); index++) {
             int recorder = index;
             HistoryFile.readEvents(files.get(index), event -> {
-                if (Math.floorMod(event.key(), passCount) == pass) {
+                if (Math.floorMod(event.request().key(), passCount) == pass) {
                     entriesByKey
-                            .computeIfAbsent(event.key(), _ -> new ArrayList<>())
+                            .computeIfAbsent(event.request().key(), _ -> new ArrayList<>())
                             .add(new Entry(recorder, event));
                 }
             });
@@ -80,13 +80,14 @@ public record HistoryChecker(
     }
 
     private static String describeKind(Event event) {
-        return (event.type() + "_" + event.level() + "_" + event.outcome()).toLowerCase(Locale.ROOT);
+        Request request = event.request();
+        return (request.type() + "_" + request.level() + "_" + event.outcome()).toLowerCase(Locale.ROOT);
     }
 
     private void checkOutages(Event event, Violations violations) {
         for (Outage outage : outages) {
             if (event.outcome() == Event.Outcome.SUCCESS
-                    && event.level().countRequiredReplicas(replicationFactor) > outage.reachableReplicaCount()
+                    && event.request().level().countRequiredReplicas(replicationFactor) > outage.reachableReplicaCount()
                     && event.startMicros() - clockUncertaintyMicros >= outage.startMillis() * 1000
                     && event.endMicros() + clockUncertaintyMicros <= outage.endMillis() * 1000) {
                 violations.add(ViolationKind.FALSE_ACKNOWLEDGEMENT, event + " succeeded during " + outage);

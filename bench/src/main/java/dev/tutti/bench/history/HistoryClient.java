@@ -35,22 +35,6 @@ final class HistoryClient {
     /** Unix time that advances monotonically, so that a step of the system clock cannot reorder events. */
     private static final LongSupplier CLOCK = createClock();
 
-    /** An {@link Event} that has not been sent yet. */
-    record Request(
-            Event.Type type,
-            long key,
-            int cellMask,
-            long value,
-            long timestampMicros,
-            int limit,
-            int pageSize,
-            boolean reversed,
-            Event.Level level) {
-        static Request createRead(Event.Type type, long key, int cellMask, int pageSize, Event.Level level) {
-            return new Request(type, key, cellMask, 0, 0, 0, pageSize, false, level);
-        }
-    }
-
     /** A scan of the tokens from {@code firstToken} to {@code lastToken}, inclusive, in which {@code keys} lie. */
     record Scan(long firstToken, long lastToken, List<Long> keys, int pageSize, Event.Level level) {}
 
@@ -147,15 +131,7 @@ final class HistoryClient {
     private void appendEvent(
             Request request, long startMicros, List<Event.ResultRow> rows, @Nullable Throwable failure) {
         file.append(new Event(
-                request.type(),
-                request.key(),
-                request.cellMask(),
-                request.value(),
-                request.timestampMicros(),
-                request.limit(),
-                request.pageSize(),
-                request.reversed(),
-                request.level(),
+                request,
                 startMicros,
                 readClockMicros(),
                 classifyOutcome(failure),
@@ -223,12 +199,10 @@ final class HistoryClient {
     private BoundStatement bindUpdate(Request request, int row) {
         long value = request.value();
         BoundStatement update = updateRow.bind(value, value, Map.of(0, value), request.key(), row);
-        if (!Event.containsCell(request.cellMask(), 2 * row)) {
+        if (!request.containsCell(2 * row)) {
             update = update.unset(0);
         }
-        return Event.containsCell(request.cellMask(), 2 * row + 1)
-                ? update
-                : update.unset(1).unset(2);
+        return request.containsCell(2 * row + 1) ? update : update.unset(1).unset(2);
     }
 
     private static LongSupplier createClock() {

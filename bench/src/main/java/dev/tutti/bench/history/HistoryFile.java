@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -47,21 +46,7 @@ public final class HistoryFile implements AutoCloseable {
             if (failure != null) {
                 throw failure;
             }
-            writer.write(new Event(
-                    Event.Type.END,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    0,
-                    false,
-                    Event.Level.ONE,
-                    0,
-                    0,
-                    Event.Outcome.SUCCESS,
-                    "",
-                    List.of()));
+            writer.write(Event.createSynthetic(Request.createRead(Event.Type.END, 0, 0, 0, Event.Level.ONE)));
         }
     }
 
@@ -71,7 +56,7 @@ public final class HistoryFile implements AutoCloseable {
                 MappingIterator<Event> events = JSON.readerFor(Event.class).readValues(input)) {
             while (events.hasNextValue()) {
                 Event event = events.nextValue();
-                if (event.type() == Event.Type.END) {
+                if (event.request().type() == Event.Type.END) {
                     return;
                 }
                 consumer.accept(event);

@@ -3,7 +3,6 @@ package dev.tutti.bench.history;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.client.SessionPool;
-import dev.tutti.bench.history.HistoryClient.Request;
 import dev.tutti.bench.history.HistoryClient.Scan;
 import dev.tutti.bench.load.BulkExecutor;
 import dev.tutti.bench.load.Operation;
@@ -125,15 +124,12 @@ public final class HistoryRecorder {
             case 7, 8 -> delete ? chooseRange(random) : rowMask | random.nextInt(Event.ALL_CELLS);
             default -> Event.ALL_CELLS;
         };
-        return new Request(
+        return Request.createWrite(
                 delete ? Event.Type.DELETE : Event.Type.UPDATE,
                 chooseActiveKey(random),
                 cellMask,
                 lastValue.incrementAndGet(),
                 timestampMicros,
-                0,
-                0,
-                false,
                 chooseLevel(random));
     }
 

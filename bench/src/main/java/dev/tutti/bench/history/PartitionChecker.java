@@ -25,9 +25,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionChecker {
     /** The conflict order: higher timestamp, then delete, then greater value. Deletes of one timestamp are equivalent. */
-    private static final Comparator<Event> CONFLICT_ORDER = Comparator.comparingLong(Event::timestampMicros)
-            .thenComparing(event -> event.type() == Event.Type.DELETE)
-            .thenComparingLong(event -> event.type() == Event.Type.DELETE ? 0 : event.value());
+    private static final Comparator<Event> CONFLICT_ORDER = Comparator.comparing(
+            Event::request,
+            Comparator.comparingLong(Request::timestampMicros)
+                    .thenComparing(write -> write.type() == Event.Type.DELETE)
+                    .thenComparingLong(write -> write.type() == Event.Type.DELETE ? 0 : write.value()));
 
     /** The state of a cell that was never written: a delete that precedes everything. */
     private static final Event INITIAL_STATE = createDelete(0);
@@ -38,7 +40,8 @@ final class PartitionChecker {
     private final List<Entry> entries;
     private final Violations violations;
     private final Map<Long, Event> updatesByValue = new HashMap<>();
-    private final NavigableSet<Event> deletes = new TreeSet<>(CONFLICT_ORDER.thenComparingLong(Event::value));
+    private final NavigableSet<Event> deletes = new TreeSet<>(
+            CONFLICT_ORDER.thenComparingLong(event -> event.request().value()));
     /** For each checked quorum read and cell, the least write that it can have shown. */
     private final IdentityHashMap<Event, Event[]> observations = new IdentityHashMap<>();
 
@@ -49,9 +52,9 @@ final class PartitionChecker {
         deletes.add(INITIAL_STATE);
         for (Entry entry : entries) {
             Event event = entry.event();
-            if (event.type() == Event.Type.UPDATE) {
-                updatesByValue.put(event.value(), event);
-            } else if (event.type() == Event.Type.DELETE && event.outcome() != Outcome.REFUSED) {
+            if (event.request().type() == Event.Type.UPDATE) {
+                updatesByValue.put(event.request().value(), event);
+            } else if (event.request().type() == Event.Type.DELETE && event.outcome() != Outcome.REFUSED) {
                 deletes.add(event);
             }
         }
@@ -64,7 +67,7 @@ final class PartitionChecker {
                 .toList();
         var floorsByRecorder = new HashMap<Integer, Floors>();
         successes.stream()
-                .filter(entry -> !entry.event().hasEffect())
+                .filter(entry -> !entry.event().request().hasEffect())
                 .sorted(Comparator.comparingLong(entry -> entry.event().startMicros()))
                 .forEachOrdered(read -> {
                     Floors floors = floorsByRecorder.computeIfAbsent(
@@ -86,18 +89,19 @@ final class PartitionChecker {
     }
 
     boolean lacksFinalRead() {
-        return !updatesByValue.isEmpty() && findFinalReads().stream().noneMatch(read -> read.level() == Level.ALL);
+        return !updatesByValue.isEmpty()
+                && findFinalReads().stream().noneMatch(read -> read.request().level() == Level.ALL);
     }
 
     private List<Event> findFinalReads() {
         List<Event> events = entries.stream().map(Entry::event).toList();
         long lastWriteMicros = events.stream()
-                .filter(Event::hasEffect)
+                .filter(event -> event.request().hasEffect())
                 .mapToLong(Event::endMicros)
                 .max()
                 .orElse(0);
         return events.stream()
-                .filter(event -> event.type() == Event.Type.FINAL_READ
+                .filter(event -> event.request().type() == Event.Type.FINAL_READ
                         && event.outcome() == Outcome.SUCCESS
                         && event.startMicros() > lastWriteMicros + settings.clockUncertaintyMicros())
                 .toList();
@@ -117,7 +121,7 @@ final class PartitionChecker {
                 shown[cell] = checkCell(read, cell, values, floors);
             }
         }
-        if (read.level() != Level.ONE) {
+        if (read.request().level() != Level.ONE) {
             observations.put(read, extendToWholeUpdates(shown));
         }
     }
@@ -127,7 +131,8 @@ final class PartitionChecker {
         Event[] extended = shown.clone();
         for (Event write : shown) {
             for (int cell = 0; cell < Event.CELL_COUNT; cell++) {
-                if (write.type() == Event.Type.UPDATE && Event.containsCell(write.cellMask(), cell)) {
+                if (write.request().type() == Event.Type.UPDATE
+                        && write.request().containsCell(cell)) {
                     extended[cell] = chooseWinner(extended[cell], write);
                 }
             }
@@ -137,8 +142,8 @@ final class PartitionChecker {
 
     /** Returns the least write that {@code cell} can have shown, or the initial state after a violation. */
     private Event checkCell(Event read, int cell, long[] values, Floors floors) {
-        Event acknowledged = floors.findAcknowledged(read.level(), cell);
-        Event observed = read.level() == Level.ONE ? INITIAL_STATE : floors.observed[cell];
+        Event acknowledged = floors.findAcknowledged(read.request().level(), cell);
+        Event observed = read.request().level() == Level.ONE ? INITIAL_STATE : floors.observed[cell];
         Event sibling = findSiblingWrite(read, cell, values);
         Event shown;
         if (values[cell] == 0) {
@@ -153,10 +158,10 @@ final class PartitionChecker {
             }
         }
         if (violatesFloor(read, cell, values[cell], acknowledged)) {
-            boolean lost = values[cell] == 0 || read.type() == Event.Type.FINAL_READ;
+            boolean lost = values[cell] == 0 || read.request().type() == Event.Type.FINAL_READ;
             ViolationKind oldValueKind = lost ? ViolationKind.LOST_WRITE : ViolationKind.STALE_READ;
             return report(
-                    acknowledged.type() == Event.Type.DELETE ? ViolationKind.UNDONE_DELETE : oldValueKind,
+                    acknowledged.request().type() == Event.Type.DELETE ? ViolationKind.UNDONE_DELETE : oldValueKind,
                     read,
                     cell,
                     acknowledged);
@@ -187,35 +192,22 @@ final class PartitionChecker {
 
     /** Returns a key that precedes exactly the deletes whose timestamp is at least that of {@code floor}. */
     private static Event createLowerBound(Event floor) {
-        return createDelete(floor.timestampMicros());
+        return createDelete(floor.request().timestampMicros());
     }
 
     private static Event createDelete(long timestampMicros) {
-        return new Event(
-                Event.Type.DELETE,
-                0,
-                Event.ALL_CELLS,
-                0,
-                timestampMicros,
-                0,
-                0,
-                false,
-                Level.ALL,
-                0,
-                0,
-                Outcome.SUCCESS,
-                "",
-                List.of());
+        return Event.createSynthetic(
+                Request.createWrite(Event.Type.DELETE, 0, Event.ALL_CELLS, 0, timestampMicros, Level.ALL));
     }
 
     /** Returns the winner among the writes that include {@code cell} and that the read shows in any cell. */
     private Event findSiblingWrite(Event read, int cell, long[] values) {
         Event winner = INITIAL_STATE;
         for (int other = 0; other < Event.CELL_COUNT; other++) {
-            Event write = values[other] > 0 && (read.isReadAtomically() || other / 2 == cell / 2)
+            Event write = values[other] > 0 && (read.request().isReadAtomically() || other / 2 == cell / 2)
                     ? updatesByValue.get(values[other])
                     : null;
-            if (write != null && Event.containsCell(write.cellMask(), cell)) {
+            if (write != null && write.request().containsCell(cell)) {
                 winner = chooseWinner(winner, write);
             }
         }
@@ -223,7 +215,7 @@ final class PartitionChecker {
     }
 
     private boolean canShow(Event read, int cell, Event write) {
-        return Event.containsCell(write.cellMask(), cell)
+        return write.request().containsCell(cell)
                 && write.startMicros() <= read.endMicros() + settings.clockUncertaintyMicros();
     }
 
@@ -231,10 +223,10 @@ final class PartitionChecker {
     private static long @Nullable [] decodeCells(Event read) {
         long[] values = new long[Event.CELL_COUNT];
         int lastRow = -1;
-        for (Event.ResultRow row : read.reversed() ? read.rows().reversed() : read.rows()) {
+        for (Event.ResultRow row : read.request().reversed() ? read.rows().reversed() : read.rows()) {
             if (row.row() <= lastRow
                     || row.row() >= Event.ROW_COUNT
-                    || !Event.containsCell(read.cellMask(), 2 * row.row())
+                    || !read.request().containsCell(2 * row.row())
                     || (row.first() | row.second()) <= 0) {
                 return null;
             }
@@ -242,16 +234,17 @@ final class PartitionChecker {
             values[2 * lastRow] = row.first();
             values[2 * lastRow + 1] = row.second();
         }
-        boolean limitReached = read.limit() > 0 && read.rows().size() >= read.limit();
-        int coveredMask = read.cellMask() & (limitReached ? maskTraversedRows(read) : Event.ALL_CELLS);
+        boolean limitReached = read.request().limit() > 0
+                && read.rows().size() >= read.request().limit();
+        int coveredMask = read.request().cellMask() & (limitReached ? maskTraversedRows(read) : Event.ALL_CELLS);
         Arrays.setAll(values, cell -> Event.containsCell(coveredMask, cell) ? values[cell] : NOT_COVERED);
-        return limitReached && read.rows().size() > read.limit() ? null : values;
+        return limitReached && read.rows().size() > read.request().limit() ? null : values;
     }
 
     /** Returns the mask of the rows up to the last returned one, in the direction of {@code read}. */
     private static int maskTraversedRows(Event read) {
         int lastRow = read.rows().getLast().row();
-        return read.reversed() ? Event.maskRows(lastRow, Event.ROW_COUNT) : Event.maskRows(0, lastRow + 1);
+        return read.request().reversed() ? Event.maskRows(lastRow, Event.ROW_COUNT) : Event.maskRows(0, lastRow + 1);
     }
 
     private Event report(ViolationKind kind, Event read, int cell, Object evidence) {
@@ -290,11 +283,12 @@ final class PartitionChecker {
                     && computeLatestEndMicros(completions.get(appliedCount)) < micros) {
                 Event event = completions.get(appliedCount++).event();
                 Event[] shown = observations.get(event);
-                Event[] acknowledged = acknowledgedByLevel[event.level().ordinal()];
+                Event[] acknowledged =
+                        acknowledgedByLevel[event.request().level().ordinal()];
                 for (int cell = 0; cell < Event.CELL_COUNT; cell++) {
                     if (shown != null) {
                         observed[cell] = chooseWinner(observed[cell], shown[cell]);
-                    } else if (event.hasEffect() && Event.containsCell(event.cellMask(), cell)) {
+                    } else if (event.request().hasEffect() && event.request().containsCell(cell)) {
                         acknowledged[cell] = chooseWinner(acknowledged[cell], event);
                     }
                 }
