@@ -152,17 +152,7 @@ final class EngineFixture {
 
     private static CompletableFuture<ReadResult> captureResult(Consumer<ReadCallback> read) {
         var result = new CompletableFuture<ReadResult>();
-        read.accept(new ReadCallback() {
-            @Override
-            public void onResult(ReadResult readResult) {
-                result.complete(readResult);
-            }
-
-            @Override
-            public void onFailure(StorageException failure) {
-                result.completeExceptionally(failure);
-            }
-        });
+        read.accept(ReadCallback.completing(result));
         return result;
     }
 

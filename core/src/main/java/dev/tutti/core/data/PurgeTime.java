@@ -1,7 +1,5 @@
-package dev.tutti.storage.file;
+package dev.tutti.core.data;
 
-import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.AtomKind;
 import java.util.concurrent.TimeUnit;
 
 /** When an atom may be purged. */

@@ -17,7 +17,6 @@ import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import dev.tutti.storage.ReadCallback;
-import dev.tutti.storage.StorageException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -165,17 +164,7 @@ final class PullResponder {
         private CompletableFuture<PullResponse> readPartition(PartitionKey key) {
             var read = new CompletableFuture<ReadResult>();
             var command = new ReadCommand(key, List.of(RowSlice.ALL), false, MAX_DIRECT_READ_ROW_COUNT, 0);
-            context.storage().read(command, new ReadCallback() {
-                @Override
-                public void onResult(ReadResult result) {
-                    read.complete(result);
-                }
-
-                @Override
-                public void onFailure(StorageException failure) {
-                    read.completeExceptionally(failure);
-                }
-            });
+            context.storage().read(command, ReadCallback.completing(read));
             return read.thenCompose(result -> {
                 if (!isValid()) {
                     throw new TransferException("the range changed while " + key + " was read");

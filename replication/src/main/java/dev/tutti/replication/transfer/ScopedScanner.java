@@ -2,8 +2,8 @@ package dev.tutti.replication.transfer;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.Tokens;
@@ -11,7 +11,6 @@ import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageException;
 import java.util.Arrays;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -117,9 +116,7 @@ final class ScopedScanner implements AutoCloseable {
     }
 
     private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {
-        long latestMicros =
-                Math.max(Math.max(atom.stamp(), atom.timestamp()), TimeUnit.SECONDS.toMicros(atom.expirySeconds()));
-        return (atom.kind() != AtomKind.PLAIN && latestMicros <= garbage.horizonMicros())
+        return PurgeTime.compute(atom) <= garbage.horizonMicros()
                 || garbage.droppedColumnIds().contains(atom.columnId());
     }
 }

@@ -9,7 +9,6 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.verify.VerifyProtocol.JobPoll;
 import dev.tutti.replication.verify.VerifyProtocol.JobState;
 import dev.tutti.storage.ReadCallback;
-import dev.tutti.storage.StorageException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -90,17 +89,7 @@ public final class ShardVerifier {
 
     private CompletableFuture<ReadResult> readLocally(ReadCommand command) {
         var answer = new CompletableFuture<ReadResult>();
-        shard.storage().read(command, new ReadCallback() {
-            @Override
-            public void onResult(ReadResult result) {
-                answer.complete(result);
-            }
-
-            @Override
-            public void onFailure(StorageException failure) {
-                answer.completeExceptionally(failure);
-            }
-        });
+        shard.storage().read(command, ReadCallback.completing(answer));
         return answer;
     }
 }

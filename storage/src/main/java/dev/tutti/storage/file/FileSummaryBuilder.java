@@ -2,6 +2,7 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.Tokens;
