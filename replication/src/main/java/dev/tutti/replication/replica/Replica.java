@@ -56,7 +56,7 @@ public final class Replica {
                 || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
         } else if (convergence.canAdmitWrites(table.keyspaceId(), range)) {
-            admit(new AdmittedWrite(table.keyspaceId(), range, mutation, times, responder));
+            admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder));
         } else if (mayWait) {
             shard.loop()
                     .requireSuccess(convergence
@@ -108,6 +108,7 @@ public final class Replica {
     }
 
     private final class AdmittedWrite implements WriteCallback {
+        private final Fence fence;
         private final int keyspaceId;
         private final int range;
         private final Mutation mutation;
@@ -115,7 +116,14 @@ public final class Replica {
         private final long startNanos = shard.getMonotonicNanos();
         private final ReplicaResponder responder;
 
-        AdmittedWrite(int keyspaceId, int range, Mutation mutation, Mutation.Times times, ReplicaResponder responder) {
+        AdmittedWrite(
+                Fence fence,
+                int keyspaceId,
+                int range,
+                Mutation mutation,
+                Mutation.Times times,
+                ReplicaResponder responder) {
+            this.fence = fence;
             this.keyspaceId = keyspaceId;
             this.range = range;
             this.times = times;
@@ -138,8 +146,12 @@ public final class Replica {
             recentWrites.recordCompletion(mutation);
             long nowNanos = shard.getMonotonicNanos();
             shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
-            boolean counts = convergence.canAcknowledgeWrites(keyspaceId, range);
-            responder.respond(counts ? ReplicaStatus.OK : ReplicaStatus.NOT_READY, 0);
+            if (convergence.canAcknowledgeWrites(keyspaceId, range)) {
+                responder.respond(ReplicaStatus.OK, 0);
+            } else if (checkFence(fence, mutation.key(), range, responder) != null) {
+                // If the range moved away during the sync, checkFence has made the coordinator try its new replicas.
+                responder.respond(ReplicaStatus.NOT_READY, 0);
+            }
         }
 
         @Override

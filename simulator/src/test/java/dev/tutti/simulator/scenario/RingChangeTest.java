@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,6 +153,33 @@ class RingChangeTest {
         assertThat(keys).allMatch(key -> scenario.getCopy(joiner, key).isEmpty());
         scenario.converge();
         keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
+    }
+
+    /** With one replica down, a write needs the displaced one, which may lose the range while it syncs the write. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void retriesWriteThatADisplacedReplicaSyncsDuringTheCutover(long seed) {
+        var scenario = new Scenario(seed, 3, 3);
+        SimulatedNode coordinator = scenario.getNode(0);
+        SimulatedNode displaced = scenario.getNode(2);
+        List<PartitionKey> keys = createKeys(scenario);
+        scenario.pauseRepair();
+        join(scenario, displaced);
+        scenario.getNode(1).getMachine().losePower();
+        displaced.getProcess().setMaxDiskLatencyNanos(Duration.ofMillis(20).toNanos());
+        scenario.resumeRepair();
+
+        var outcomes = new ArrayList<CompletableFuture<Outcome>>();
+        while (coordinator.getMetadata().countRanges(ReplicaSet::isMoving) > 0) {
+            outcomes.add(new Client(scenario.cluster, coordinator, 0)
+                    .write(
+                            keys.get(outcomes.size() % KEY_COUNT),
+                            ConsistencyLevel.QUORUM,
+                            _ -> List.of(scenario.createValue(0, 1))));
+            scenario.simulation.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(scenario.simulation.await(Futures.collect(outcomes))).containsOnly(Outcome.ACKNOWLEDGED);
     }
 
     @Test
