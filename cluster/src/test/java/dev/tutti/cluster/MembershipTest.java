@@ -51,6 +51,25 @@ class MembershipTest {
     }
 
     @Test
+    void givesRangesToAJoinerInOneEpochEvenIfDisksAreSlow() {
+        TestCluster cluster = TestCluster.start(5);
+        Node observer = cluster.get(0);
+        observer.propose(createKeyspace("music", 3));
+        Node joiner = cluster.addNode("rack0").start();
+        joiner.getService().setLocalStatus(NodeStatus.STARTING);
+        cluster.runForSeconds(5);
+        cluster.nodes.forEach(node ->
+                node.process.setMaxDiskLatencyNanos(Duration.ofMillis(100).toNanos()));
+        long admissionEpoch = observer.getMetadata().getEpoch();
+
+        joiner.getService().setLocalStatus(NodeStatus.SERVING);
+        cluster.runForSeconds(30);
+
+        assertThat(observer.getMetadata().getFillTasks(joiner.getId())).isNotEmpty();
+        assertThat(observer.getMetadata().getEpoch()).isEqualTo(admissionEpoch + 1);
+    }
+
+    @Test
     void givesRangesToJoinersTogetherAndOnlyOnceTheyServe() {
         TestCluster cluster = TestCluster.start(3);
         Node observer = cluster.get(0);

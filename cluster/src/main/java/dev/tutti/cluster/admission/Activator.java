@@ -19,11 +19,17 @@ public final class Activator {
     /** How many checks a serving node waits for others that are still starting; a later epoch would redo fills. */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
+    /** Each proposer would plan the ring and add an epoch, so an acceptor leaves those with lower ids time to do it. */
+    private static final int CHECKS_PER_PRECEDING_ACCEPTOR = 6;
+
     private final MemberContext context;
     private final Proposer proposer;
     private final StatusBoard board;
     private boolean isChecking;
     private int deferralCount;
+
+    /** The consecutive checks that found nodes to activate. */
+    private int readyCount;
 
     private Activator(MemberContext context, Proposer proposer, StatusBoard board) {
         this.context = context;
@@ -53,11 +59,18 @@ public final class Activator {
         List<Integer> servingIds = findAdmittedIds(NodeStatus.SERVING);
         deferralCount = servingIds.isEmpty() ? 0 : deferralCount + 1;
         boolean waitsForOthers = !findAdmittedIds(NodeStatus.STARTING).isEmpty() && deferralCount <= MAX_DEFERRAL_COUNT;
-        if (servingIds.isEmpty() || waitsForOthers) {
+        readyCount = servingIds.isEmpty() || waitsForOthers ? 0 : readyCount + 1;
+        if (readyCount <= CHECKS_PER_PRECEDING_ACCEPTOR * countPrecedingAcceptors()) {
             endCheck();
         } else {
             var _ = proposer.propose(new RingChange.Activate(servingIds)).whenComplete((_, _) -> endCheck());
         }
+    }
+
+    private long countPrecedingAcceptors() {
+        return context.getMetadata().getAcceptorIds().stream()
+                .filter(id -> id < context.localNodeId() && board.getStatus(id) != NodeStatus.DOWN)
+                .count();
     }
 
     private void endCheck() {

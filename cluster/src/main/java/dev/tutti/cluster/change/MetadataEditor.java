@@ -10,6 +10,7 @@ import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds one epoch from the one before. Every node computes the same result from the same inputs. */
 public final class MetadataEditor {
@@ -50,9 +51,19 @@ public final class MetadataEditor {
 
     /** @throws ChangeFailedException if a change is rejected, which those of a decided entry never are */
     public static ClusterMetadata apply(ClusterMetadata base, LogEntry entry) {
+        return apply(base, entry, null);
+    }
+
+    /**
+     * Applies the entry, and derives placement, node states and acceptors once for all of its changes.
+     *
+     * @param plannedRing the target ring that another node got for the same entry, which saves planning it; or null
+     */
+    public static ClusterMetadata apply(ClusterMetadata base, LogEntry entry, @Nullable RangeTable<int[]> plannedRing) {
         var editor = new MetadataEditor(base, entry.epoch(), entry.wallMicros(), entry.downNodeIds());
         entry.changes().forEach(editor::applyChange);
-        return editor.finishEpoch();
+        new RingReconciler(editor.draft).reconcile(plannedRing);
+        return new ClusterMetadata(editor.draft.toSnapshot());
     }
 
     /** @throws ChangeFailedException if the change is rejected, which leaves the editor as it was */
@@ -62,11 +73,5 @@ public final class MetadataEditor {
             case RoleChange roleChange -> new RoleEditor(draft).apply(roleChange);
             case RingChange ringChange -> new MembershipEditor(draft).apply(ringChange);
         }
-    }
-
-    /** Derives placement, node states and acceptors, once for all the changes. */
-    public ClusterMetadata finishEpoch() {
-        new RingReconciler(draft).reconcile();
-        return new ClusterMetadata(draft.toSnapshot());
     }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends every epoch: points the ranges at the placement that the members and replication factors call for, and
@@ -29,8 +30,13 @@ final class RingReconciler {
         this.draft = draft;
     }
 
-    void reconcile() {
-        planTargetRing();
+    /** @param plannedRing the result of planning this epoch, or null if it is not known */
+    void reconcile(@Nullable RangeTable<int[]> plannedRing) {
+        if (plannedRing == null) {
+            planTargetRing();
+        } else {
+            draft.targetRing = plannedRing;
+        }
         draft.keyspaces.replaceAll((_, keyspace) -> retargetKeyspace(keyspace));
         settleRing();
         completeNodeStates();

@@ -6,6 +6,7 @@ import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.EventLoop;
@@ -26,8 +27,13 @@ import org.jspecify.annotations.Nullable;
 public final class MetadataLog {
     private static final int MAX_RETAINED_ENTRY_COUNT = 64;
 
-    /** A decided entry, with the hash of the snapshot that applying it must produce. */
-    public record Decision(LogEntry entry, long snapshotHash) {}
+    /**
+     * A decided entry, with the hash of the snapshot that applying it must produce.
+     *
+     * @param plannedRing the new target ring, or null if it stays. Planning is slow, and requests wait for a node that
+     *     lacks the epoch, so only the node that learns the decision from Paxos plans.
+     */
+    public record Decision(LogEntry entry, @Nullable RangeTable<int[]> plannedRing, long snapshotHash) {}
 
     /** What a node that is behind lacks: the entries that follow its epoch, or else an encoded snapshot. */
     public record Delta(List<Decision> decisions, byte @Nullable [] snapshot) {}
@@ -101,7 +107,9 @@ public final class MetadataLog {
         if (entry.epoch() == getHeadEpoch() + 1) {
             ClusterMetadata next = MetadataEditor.apply(head, entry);
             byte[] encoded = Cbor.encode(next.getSnapshot());
-            advanceHead(new Decision(entry, Bytes.computeHash(encoded)), next, encoded);
+            RangeTable<int[]> ring = next.getSnapshot().topology().targetRing();
+            boolean isPlanned = !ring.equals(head.getSnapshot().topology().targetRing());
+            advanceHead(new Decision(entry, isPlanned ? ring : null, Bytes.computeHash(encoded)), next, encoded);
         }
     }
 
@@ -133,7 +141,7 @@ public final class MetadataLog {
     private boolean tryReplay(Decision decision) {
         ClusterMetadata next;
         try {
-            next = MetadataEditor.apply(head, decision.entry());
+            next = MetadataEditor.apply(head, decision.entry(), decision.plannedRing());
         } catch (ChangeFailedException _) {
             return false;
         }

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * node whose report goes unanswered proposes it itself. Confined to the control loop.
  */
 public final class FillReportBatcher {
+    private static final double MIN_BATCH_INTERVALS = 1;
     private static final double BATCH_INTERVALS_PER_MEMBER = 0.002;
     private static final double FORWARD_TIMEOUT_INTERVALS = 4;
 
@@ -62,6 +63,8 @@ public final class FillReportBatcher {
     }
 
     private double getBatchIntervals() {
-        return BATCH_INTERVALS_PER_MEMBER * context.getMetadata().getNodes().size();
+        return Math.max(
+                MIN_BATCH_INTERVALS,
+                BATCH_INTERVALS_PER_MEMBER * context.getMetadata().getNodes().size());
     }
 }

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * shard's range count. Deterministic.
  */
 final class PlacementRefiner {
-    /** Every node plans on its control loop, so the search is cut off here. */
+    /** A node plans on its control loop, so the search is cut off here. */
     private static final int MAX_TRIAL_COUNT = 1_000_000;
 
     private static final int COST_SCALE = 1 << 16;

@@ -14,8 +14,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.FillTask;
+import dev.tutti.cluster.metadata.MetadataSnapshot;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.bytes.Cbor;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,19 @@ class RingChangeTest {
 
     private final ClusterMetadata stable = apply(createCluster(16, 2, 2, 2), createKeyspace("music", 3));
     private final ClusterMetadata joining = join(stable, createCandidate(JOINER_ID, 0));
+
+    @Test
+    void buildsTheSameEpochFromARingThatAnotherNodePlanned() {
+        var entry = new LogEntry(0, stable.getEpoch() + 1, 0, List.of(), List.of(new RingChange.Decommission(1)));
+        MetadataSnapshot planned = MetadataEditor.apply(stable, entry).getSnapshot();
+
+        MetadataSnapshot replayed = MetadataEditor.apply(
+                        stable, entry, planned.topology().targetRing())
+                .getSnapshot();
+
+        assertThat(replayed.topology().targetRing()).isSameAs(planned.topology().targetRing());
+        assertThat(Cbor.encode(replayed)).isEqualTo(Cbor.encode(planned));
+    }
 
     @Test
     void admitsAtOnceWhileNoKeyspaceExists() {
