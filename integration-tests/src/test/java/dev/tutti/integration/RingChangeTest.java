@@ -3,6 +3,7 @@ package dev.tutti.integration;
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.cli.admin.Statuses;
 import dev.tutti.server.api.ClusterStatus;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -11,9 +12,12 @@ import org.junit.jupiter.api.Test;
 class RingChangeTest {
     private static final int[] ADDED_NODES = IntStream.rangeClosed(7, 12).toArray();
 
+    /** Joining nodes warm up as in production. Six of them may share two processors for that, so it may take long. */
+    private static final Map<String, String> SETTINGS = Map.of("warm_up_timeout", "90s");
+
     @Test
     void growsReplacesAndShrinksUnderLoadWithKillsDuringMoves() throws Exception {
-        try (var cluster = TestCluster.start("resize", 6);
+        try (var cluster = TestCluster.start("resize", 6, SETTINGS, false);
                 CqlSession observer = cluster.connectWithDefaults()) {
             cluster.extendLayout(12);
             new CheckedLoad(cluster)

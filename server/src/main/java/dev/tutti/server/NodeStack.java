@@ -64,6 +64,11 @@ public final class NodeStack implements AutoCloseable {
         return threads.getControlLoop();
     }
 
+    /** See {@link NodeThreads#demoteLoops}. */
+    public void demoteLoops() {
+        threads.demoteLoops();
+    }
+
     /** Opens the internode port, joins the cluster and recovers the data. */
     public CompletableFuture<Services> startServices(FileSystem fileSystem, Path dataDirectory) throws IOException {
         network.listen();

@@ -1,7 +1,11 @@
 package dev.tutti.server;
 
+import static dev.tutti.cluster.metadata.NodeState.ADMITTED;
+
+import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
@@ -234,7 +238,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         });
         // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
         if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && WarmUp.isEnabled(configuration)) {
-            warmUp(monitor);
+            warmUp(monitor, cluster);
         }
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
@@ -248,12 +252,14 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    private void warmUp(NodeMonitor monitor) {
+    private void warmUp(NodeMonitor monitor, ClusterService cluster) {
+        NodeInfo localNode = cluster.getMetadata().getNode(cluster.getLocalNodeId());
         CompletableFuture<Long> requestRate = monitor.estimateRequestRate();
         if (stopSignal.awaitCompletion(requestRate)) {
             var _ = WarmUp.run(
                     configuration,
                     requestRate.join(),
+                    localNode != null && localNode.state() == ADMITTED,
                     dataDirectory.getPath().resolve("warm-up"),
                     () -> stopSignal.isRaised() || state != NodeState.STARTING);
         }

@@ -149,9 +149,23 @@ class TuttiServerTest {
         var checkCount = new AtomicInteger();
 
         long requestCount =
-                WarmUp.run(secure, Double.MAX_VALUE, scratchDirectory, () -> checkCount.incrementAndGet() > 100);
+                WarmUp.run(secure, Double.MAX_VALUE, false, scratchDirectory, () -> checkCount.incrementAndGet() > 100);
 
         assertThat(requestCount).isPositive();
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
+    @Test
+    void warmsUpUnderALightLoadOnlyBeforeAJoin() {
+        Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "180s"));
+        Path scratchDirectory = directory.resolve("scratch");
+
+        assertThat(WarmUp.run(longTimeout, 1, false, scratchDirectory, () -> false))
+                .isZero();
+        assertThat(WarmUp.run(longTimeout, 0, true, scratchDirectory, () -> false))
+                .isZero();
+        assertThat(WarmUp.run(longTimeout, 1, true, scratchDirectory, () -> false))
+                .isPositive();
         assertThat(scratchDirectory).doesNotExist();
     }
 

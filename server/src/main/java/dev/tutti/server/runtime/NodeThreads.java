@@ -57,6 +57,11 @@ public final class NodeThreads implements AutoCloseable {
         return shardLoops;
     }
 
+    /** Makes the loops yield the CPU to those of other nodes on this machine. */
+    public void demoteLoops() {
+        allLoops.forEach(loop -> loop.execute(() -> ThreadPriorities.setCurrentThreadPriority(true)));
+    }
+
     /** Returns a factory of daemon threads. A low-priority thread yields the CPU to the event loops. */
     private static ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();

@@ -29,8 +29,11 @@ public final class ThreadPriorities {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);
     private static final @Nullable Long SCHED_SETATTR_NUMBER =
             Map.of("amd64", 314L, "aarch64", 274L).get(System.getProperty("os.arch"));
+
+    /** Not C1: while it waits for a busy CPU, the loops run in the interpreter and keep that CPU busy. */
     private static final List<String> JVM_WORKER_PREFIXES =
-            List.of("C1 Compiler", "C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
+            List.of("C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
+
     private static final int CURRENT_THREAD = 0;
 
     // The layout of struct sched_attr.
@@ -74,7 +77,7 @@ public final class ThreadPriorities {
         setPriority(CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
     }
 
-    /** Moves the JIT compiler and the concurrent collector to the background. Threads that they start inherit that. */
+    /** Moves the optimizing compiler and the concurrent collector to the background. Threads that they start inherit that. */
     public static void demoteJvmWorkers() {
         if (!Linux.IS_AVAILABLE) {
             return;

@@ -1,5 +1,6 @@
 package dev.tutti.server.warmup;
 
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.server.NodeStack;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.SecuritySettings;
@@ -10,6 +11,7 @@ import dev.tutti.server.security.NodeCredentials.Account;
 import dev.tutti.server.security.PemFiles;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,17 +23,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 
 /**
- * Three throwaway nodes in this process, on loopback addresses and ephemeral ports. They share nothing with the real
+ * Three throwaway nodes, and a fourth that may join them, in this process, on loopback addresses and ephemeral ports. They share nothing with the real
  * node but its code, and use logins and TLS if it does.
  */
 final class ScratchCluster implements AutoCloseable {
-    private static final List<String> ADDRESSES = List.of("127.255.255.1", "127.255.255.2", "127.255.255.3");
+    private static final List<String> ADDRESSES =
+            List.of("127.255.255.1", "127.255.255.2", "127.255.255.3", "127.255.255.4");
+    private static final int FOUNDING_NODE_COUNT = 3;
 
     /** Small enough that flushes, compactions and cache misses occur within seconds. */
     private static final Map<String, String> SETTINGS = Map.of(
@@ -46,49 +51,74 @@ final class ScratchCluster implements AutoCloseable {
 
     private final Path directory;
     private final Configuration realConfiguration;
+    private final boolean isLowPriority;
+    private final int internodePort = findFreePort();
     private final ClusterCredentials credentials;
     private final List<NodeStack> stacks = new ArrayList<>();
     private final List<NodeStack.Services> services = new ArrayList<>();
     private final List<PipelinedClient> clients = new ArrayList<>();
 
     /** @param directory deleted now and on close */
-    ScratchCluster(Path directory, Configuration realConfiguration) throws IOException {
+    ScratchCluster(Path directory, Configuration realConfiguration, boolean isLowPriority) throws IOException {
+        this.isLowPriority = isLowPriority;
         this.directory = directory;
         this.realConfiguration = realConfiguration;
         credentials = new ClusterCredentials(directory.resolve("credentials"));
         deleteDirectory();
     }
 
-    /** Starts the nodes, and returns a client of each. */
-    List<PipelinedClient> start(long timeoutNanos)
+    /** Starts the first three nodes, and returns a client of each. */
+    List<PipelinedClient> start(long deadlineNanos)
             throws IOException, GeneralSecurityException, InterruptedException, ExecutionException, TimeoutException {
         if (hasCredentials()) {
             var _ = credentials.generate(ADDRESSES);
         }
-        long deadlineNanos = System.nanoTime() + timeoutNanos;
-        int internodePort = findFreePort();
-        var startups = new ArrayList<CompletableFuture<NodeStack.Services>>();
-        for (String address : ADDRESSES) {
-            var failure = new CompletableFuture<NodeStack.Services>();
-            var stack = new NodeStack("warm-up", configureNode(address, internodePort), failure::completeExceptionally);
-            stacks.add(stack);
-            startups.add(stack.startServices(new DiskFileSystem(), directory.resolve(address))
-                    .applyToEither(failure, started -> started));
+        var startups = new ArrayList<Future<NodeStack.Services>>();
+        while (startups.size() < FOUNDING_NODE_COUNT) {
+            startups.add(launchNode());
             // A node that asks the seed before it has founded the cluster would wait for a retry.
             var _ = startups.getFirst().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
         }
-        for (int i = 0; i < stacks.size(); i++) {
-            services.add(startups.get(i).get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
-            int port = stacks.get(i)
-                    .openClientPort(services.get(i), Sockets.createAddress(ADDRESSES.get(i), 0))
-                    .getAddress()
-                    .getPort();
-            clients.add(connect(ADDRESSES.get(i), port));
+        for (Future<NodeStack.Services> startup : startups) {
+            clients.add(connect(openClientPort(startup, deadlineNanos)));
         }
         return clients;
     }
 
-    private Configuration configureNode(String address, int internodePort) {
+    /** Starts the fourth node, and returns before it has its ranges. */
+    void addNode(long deadlineNanos) throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        var _ = openClientPort(launchNode(), deadlineNanos);
+    }
+
+    /** Returns whether the node that started last has all its ranges. */
+    boolean hasCompletedJoin() {
+        return services.getLast().dataNode().getCluster().getMetadata().getNodes().stream()
+                .allMatch(node -> node.state() == NodeState.NORMAL);
+    }
+
+    private Future<NodeStack.Services> launchNode() throws IOException {
+        String address = ADDRESSES.get(stacks.size());
+        var failure = new CompletableFuture<NodeStack.Services>();
+        var stack = new NodeStack("warm-up", configureNode(address), failure::completeExceptionally);
+        stacks.add(stack);
+        if (isLowPriority) {
+            stack.demoteLoops();
+        }
+        return stack.startServices(new DiskFileSystem(), directory.resolve(address))
+                .applyToEither(failure, started -> started);
+    }
+
+    /** Call this in the order of launching. */
+    private InetSocketAddress openClientPort(Future<NodeStack.Services> startup, long deadlineNanos)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        int index = services.size();
+        services.add(startup.get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+        return stacks.get(index)
+                .openClientPort(services.get(index), Sockets.createAddress(ADDRESSES.get(index), 0))
+                .getAddress();
+    }
+
+    private Configuration configureNode(String address) {
         SecuritySettings security = realConfiguration.security();
         var values = new HashMap<>(SETTINGS);
         values.put("listen_address", address);
@@ -106,12 +136,13 @@ final class ScratchCluster implements AutoCloseable {
         return Configuration.load(null, values);
     }
 
-    private PipelinedClient connect(String address, int port) throws IOException {
+    private PipelinedClient connect(InetSocketAddress address) throws IOException {
         SocketFactory sockets = hasCredentials() && realConfiguration.security().clientTls()
                 ? PemFiles.createClientContext(credentials.getCaFile()).getSocketFactory()
                 : SocketFactory.getDefault();
         String password = hasCredentials() ? Files.readString(credentials.getPasswordFile(Account.ADMIN)) : null;
-        return new PipelinedClient(sockets.createSocket(address, port), Account.ADMIN.getUserName(), password);
+        return new PipelinedClient(
+                sockets.createSocket(address.getAddress(), address.getPort()), Account.ADMIN.getUserName(), password);
     }
 
     private boolean hasCredentials() {

@@ -28,7 +28,10 @@ public final class WarmUp {
     /** Below this count, an idle compiler means that the load is slow, not that the code is compiled. */
     private static final long MIN_REQUEST_COUNT = 50_000;
 
-    /** Below this rate of client requests, a node keeps up cold. */
+    /** Enough for the first compiler tier to compile the request path. */
+    private static final long MIN_JOIN_REQUEST_COUNT = 2_000;
+
+    /** Below this rate of client requests, a node that restarts keeps up cold. */
     private static final double MIN_REQUESTS_PER_SECOND = 200;
 
     /** The rate of client requests from which a warm-up may take all of its timeout. */
@@ -49,22 +52,38 @@ public final class WarmUp {
      * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
      *
      * @param requestsPerSecond the client load that the node expects. A lighter load needs less compiled code, and so less time
+     * @param isJoining whether the node is about to get its first ranges. Requests wait for it from then on, so under any
+     *     load it first takes a scratch node through a join, at a low priority and for up to the whole timeout
      * @return the number of synthetic requests that succeeded
      */
     public static long run(
-            Configuration configuration, double requestsPerSecond, Path scratchDirectory, BooleanSupplier isCancelled) {
-        if (requestsPerSecond < MIN_REQUESTS_PER_SECOND) {
+            Configuration configuration,
+            double requestsPerSecond,
+            boolean isJoining,
+            Path scratchDirectory,
+            BooleanSupplier isCancelled) {
+        boolean runsJoin = isJoining && requestsPerSecond > 0;
+        double timeoutShare = requestsPerSecond < MIN_REQUESTS_PER_SECOND
+                ? 0
+                : Math.clamp(requestsPerSecond / FULL_LOAD_REQUESTS_PER_SECOND, MIN_TIMEOUT_SHARE, 1);
+        if (timeoutShare == 0 && !runsJoin) {
             return 0;
         }
         long startNanos = System.nanoTime();
-        long timeoutNanos = (long) (configuration.node().warmUpTimeoutNanos()
-                * Math.clamp(requestsPerSecond / FULL_LOAD_REQUESTS_PER_SECOND, MIN_TIMEOUT_SHARE, 1));
+        long timeoutNanos = configuration.node().warmUpTimeoutNanos();
+        long loadDeadlineNanos = startNanos + (long) (timeoutNanos * timeoutShare);
+        long deadlineNanos = runsJoin ? startNanos + timeoutNanos : loadDeadlineNanos;
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
-        try (var cluster = new ScratchCluster(scratchDirectory, configuration)) {
-            var load = new SyntheticLoad(cluster.start(timeoutNanos));
+        try (var cluster = new ScratchCluster(scratchDirectory, configuration, runsJoin)) {
+            var load = new SyntheticLoad(cluster.start(deadlineNanos));
             long setupMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            long requestCount =
-                    runLoad(load, () -> isCancelled.getAsBoolean() || System.nanoTime() - startNanos > timeoutNanos);
+            long requestCount = 0;
+            if (runsJoin) {
+                cluster.addNode(deadlineNanos);
+                requestCount =
+                        runLoadDuringJoin(cluster, load, () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos));
+            }
+            requestCount += runLoad(load, () -> isCancelled.getAsBoolean() || hasPassed(loadDeadlineNanos));
             LOGGER.info("Warmed up with {} requests, after {} ms of setup", requestCount, setupMillis);
             return requestCount;
         } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException | RuntimeException e) {
@@ -75,13 +94,26 @@ public final class WarmUp {
         return 0;
     }
 
+    private static boolean hasPassed(long deadlineNanos) {
+        return System.nanoTime() - deadlineNanos >= 0;
+    }
+
+    private static long runLoadDuringJoin(ScratchCluster cluster, SyntheticLoad load, BooleanSupplier isOver)
+            throws IOException {
+        long requestCount = 0;
+        while ((requestCount < MIN_JOIN_REQUEST_COUNT || !cluster.hasCompletedJoin()) && !isOver.getAsBoolean()) {
+            requestCount += load.runBatches();
+        }
+        return requestCount;
+    }
+
     private static long runLoad(SyntheticLoad load, BooleanSupplier isOver) throws IOException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         long requestCount = 0;
         while (compiler != null && !isOver.getAsBoolean()) {
             long previousCompilationMillis = compiler.getTotalCompilationTime();
             long checkNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CHECK_PERIOD_MILLIS);
-            while (System.nanoTime() - checkNanos < 0 && !isOver.getAsBoolean()) {
+            while (!hasPassed(checkNanos) && !isOver.getAsBoolean()) {
                 requestCount += load.runBatches();
             }
             if (requestCount >= MIN_REQUEST_COUNT
