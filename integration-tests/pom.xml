@@ -7,6 +7,9 @@
   </parent>
   <artifactId>tutti-integration-tests</artifactId>
   <description>Tests with real processes and real drivers</description>
+  <properties>
+    <tutti.integrationForkCount>1</tutti.integrationForkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.tutti</groupId>
@@ -43,11 +46,11 @@
         </configuration>
         <executions>
           <execution>
-            <!-- These tests mostly wait for failure detection and restarts, so two run at a time. -->
+            <!-- These tests mostly wait for failure detection and restarts, so bin/test runs several at a time. -->
             <id>default-test</id>
             <configuration>
               <excludedGroups>exclusive</excludedGroups>
-              <forkCount>2</forkCount>
+              <forkCount>${tutti.integrationForkCount}</forkCount>
             </configuration>
           </execution>
           <execution>

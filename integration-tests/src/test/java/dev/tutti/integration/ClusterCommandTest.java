@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterCommandTest {
     @Test
     void startsKillsRestartsAndStopsNodes(@TempDir Path directory) throws Exception {
-        String subnet = TestCluster.chooseSubnet();
+        String subnet = Subnets.reserveSubnet();
         String location = "--directory=" + directory;
         String host = "--host=" + subnet + ".1";
         try {

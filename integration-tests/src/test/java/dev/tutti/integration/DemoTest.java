@@ -17,7 +17,7 @@ class DemoTest {
                 "--phase-seconds=5",
                 "--listeners=300",
                 "--rate=300",
-                "--subnet=" + TestCluster.chooseSubnet(),
+                "--subnet=" + Subnets.reserveSubnet(),
                 "--directory=" + directory);
 
         CommandResult.runProcess(demo).assertSuccess("Killing rack3", "All copies are identical", "convergence");

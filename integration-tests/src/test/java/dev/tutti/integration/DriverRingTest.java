@@ -3,7 +3,9 @@ package dev.tutti.integration;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.metadata.token.TokenRange;
 import java.time.Duration;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DriverRingTest {
@@ -19,10 +21,18 @@ class DriverRingTest {
                 CqlSession observer = cluster.createSessionBuilder()
                         .withConfigLoader(configuration)
                         .build()) {
+            Set<TokenRange> initialRanges = getTokenRanges(observer);
+
             cluster.runCql("CREATE KEYSPACE wide WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 4}")
                     .assertSuccess();
 
+            TestCluster.awaitCondition("the driver rebuilds its ring")
+                    .until(() -> !getTokenRanges(observer).equals(initialRanges));
             DriverPlacement.assertMatchesPlacement(cluster, observer, "wide");
         }
+    }
+
+    private static Set<TokenRange> getTokenRanges(CqlSession session) {
+        return session.getMetadata().getTokenMap().orElseThrow().getTokenRanges();
     }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class StartHostTest {
-    private final String address = TestCluster.chooseSubnet() + ".1";
+    private final String address = Subnets.reserveSubnet() + ".1";
 
     @TempDir
     Path directory;

@@ -13,10 +13,7 @@ import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
-import dev.tutti.server.config.AdminSettings;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -27,9 +24,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.awaitility.core.ConditionFactory;
 
@@ -53,35 +48,17 @@ final class TestCluster implements AutoCloseable {
     static TestCluster start(String name, int nodeCount, Map<String, String> settings, boolean isSecure)
             throws Exception {
         var allSettings = new HashMap<>(settings);
-        allSettings.put("warm_up_timeout", "0s");
+        allSettings.putIfAbsent("warm_up_timeout", "0s");
         Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
         var cluster = new TestCluster(
                 Files.createTempDirectory(parent, name + "-"),
-                new ClusterLayout(nodeCount, 3, chooseSubnet(), allSettings, List.of(), "", isSecure));
+                new ClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
         try {
             cluster.local.start();
             return cluster;
         } catch (Exception e) {
             cluster.close();
             throw e;
-        }
-    }
-
-    /** A random unused subnet lets several test runs share a machine. */
-    static String chooseSubnet() {
-        while (true) {
-            String subnet = "127.18." + ThreadLocalRandom.current().nextInt(256);
-            if (IntStream.rangeClosed(1, 3).allMatch(number -> isAdminPortFree(subnet + "." + number))) {
-                return subnet;
-            }
-        }
-    }
-
-    private static boolean isAdminPortFree(String address) {
-        try (var _ = new ServerSocket(AdminSettings.DEFAULTS.port(), 1, InetAddress.ofLiteral(address))) {
-            return true;
-        } catch (IOException _) {
-            return false;
         }
     }
 
