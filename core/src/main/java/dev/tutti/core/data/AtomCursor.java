@@ -70,6 +70,26 @@ public final class AtomCursor {
         return kindCode == AtomKind.TOMBSTONE.ordinal();
     }
 
+    /** Returns whether the atom is a tombstone that may shadow later atoms of its row. */
+    boolean isColumnTombstone() {
+        return isTombstone() && !hasPath();
+    }
+
+    /** Returns where the atom ends. */
+    int endOffset() {
+        return reader.position();
+    }
+
+    /** Returns where the body ends. */
+    int bodyEndOffset() {
+        return reader.position() + reader.remaining();
+    }
+
+    /** Returns where the atom's times are, which is in an earlier atom if it shares them. */
+    int timesOffset() {
+        return timesOffset;
+    }
+
     /** Returns whether the atom is neither a tombstone nor expired at nowSeconds. */
     public boolean isLive(long nowSeconds) {
         return kindCode == AtomKind.PLAIN.ordinal() || nowSeconds < expirySeconds;

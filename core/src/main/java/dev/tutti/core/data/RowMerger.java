@@ -2,6 +2,7 @@ package dev.tutti.core.data;
 
 import dev.tutti.core.bytes.Bytes;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one merge function: commutative, associative and idempotent. Per cell it keeps the atom that is greatest by
@@ -20,18 +21,50 @@ public final class RowMerger {
         output.beginRow(left);
         boolean hasLeft = leftAtom.reset(left).next();
         boolean hasRight = rightAtom.reset(right).next();
+        boolean hasLeftDeletion = false;
+        boolean hasRightDeletion = false;
         while (hasLeft || hasRight) {
             int order = !hasRight ? -1 : !hasLeft ? 1 : leftAtom.compareCell(rightAtom);
-            boolean isLeftKept = order < 0 || (order == 0 && leftAtom.comparePrecedence(rightAtom) >= 0);
-            output.copyAtom(isLeftKept ? leftAtom : rightAtom);
-            if (order <= 0) {
-                hasLeft = leftAtom.next();
-            }
-            if (order >= 0) {
-                hasRight = rightAtom.next();
+            if (order < 0 || (order == 0 && leftAtom.comparePrecedence(rightAtom) >= 0)) {
+                hasLeftDeletion |= leftAtom.isColumnTombstone();
+                hasRight = order == 0 ? rightAtom.next() : hasRight;
+                hasLeft = copyAtoms(leftAtom, hasRight ? rightAtom : null, hasRightDeletion, output);
+            } else {
+                hasRightDeletion |= rightAtom.isColumnTombstone();
+                hasLeft = order == 0 ? leftAtom.next() : hasLeft;
+                hasRight = copyAtoms(rightAtom, hasLeft ? leftAtom : null, hasLeftDeletion, output);
             }
         }
         output.endRow();
+    }
+
+    /**
+     * Copies the current atom and moves past it, and if it is a collection's element, further atoms below limit.
+     *
+     * @param mayBeShadowed whether output has a column tombstone from the other row
+     * @return whether atom is on a further atom
+     */
+    private static boolean copyAtoms(
+            AtomCursor atom, @Nullable AtomCursor limit, boolean mayBeShadowed, RowListWriter output) {
+        if (atom.hasPath() && !mayBeShadowed) {
+            return output.copyRun(atom, limit);
+        }
+        output.copyAtom(atom);
+        return atom.next();
+    }
+
+    /** Returns whether the merge of two current rows with equal keys is winner, because it wins every cell of loser. */
+    public boolean supersedes(RowCursor winner, RowCursor loser) {
+        boolean hasWinner = leftAtom.reset(winner).next();
+        for (rightAtom.reset(loser); rightAtom.next(); ) {
+            while (hasWinner && leftAtom.compareCell(rightAtom) < 0) {
+                hasWinner = leftAtom.next();
+            }
+            if (!hasWinner || leftAtom.compareCell(rightAtom) > 0 || leftAtom.comparePrecedence(rightAtom) < 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Appends the merge of the rows that follow the positions of two cursors. */
