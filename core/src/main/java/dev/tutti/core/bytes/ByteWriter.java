@@ -6,9 +6,12 @@ import java.util.Arrays;
 public final class ByteWriter {
     private static final int DEFAULT_CAPACITY = 128;
     private static final int MAX_RETAINED_CAPACITY = 1 << 20;
+    private static final int MAX_BRIEFLY_RETAINED_CAPACITY = 5 << 20;
+    private static final int MAX_SMALL_USE_COUNT = 32;
 
     private byte[] array;
     private int length;
+    private int smallUseCount;
 
     public ByteWriter() {
         this(DEFAULT_CAPACITY);
@@ -27,13 +30,25 @@ public final class ByteWriter {
         return length;
     }
 
-    /** Empties the buffer, and releases the backing array if one large message made it grow past 1 MiB. */
+    /**
+     * Empties the buffer. A backing array above 1 MiB is released once most of it is unused: at once if it is huge, and
+     * otherwise after many uses, so that small messages between large ones do not make it grow again each time.
+     */
     public ByteWriter clear() {
-        if (array.length > MAX_RETAINED_CAPACITY && length < array.length / 8) {
-            array = new byte[DEFAULT_CAPACITY];
+        if (array.length > MAX_RETAINED_CAPACITY) {
+            releaseUnusedArray();
         }
         length = 0;
         return this;
+    }
+
+    private void releaseUnusedArray() {
+        if (length >= array.length / 8) {
+            smallUseCount = 0;
+        } else if (++smallUseCount > MAX_SMALL_USE_COUNT || array.length > MAX_BRIEFLY_RETAINED_CAPACITY) {
+            array = new byte[DEFAULT_CAPACITY];
+            smallUseCount = 0;
+        }
     }
 
     /** Discards everything written at or after newLength. */

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * applies tombstones that cover several rows. Reusable; not thread-safe.
  */
 public final class RowMerger {
+    /** From this row length on, trying {@link #supersedes} costs less than the copies that it may save. */
+    public static final int MIN_LARGE_ROW_BYTES = 4 << 10;
+
     private final RowCursor leftRow = new RowCursor();
     private final RowCursor rightRow = new RowCursor();
     private final AtomCursor leftAtom = new AtomCursor();

@@ -23,6 +23,8 @@ public final class Wire {
     private static final int UNSET_LENGTH = -2;
     private static final byte[] UNSET = new byte[0];
 
+    private static final long NON_ASCII_BITS = 0x8080808080808080L;
+
     private Wire() {}
 
     /** Returns whether {@link #readValue} returned value for a variable that the client left unset. */
@@ -32,11 +34,15 @@ public final class Wire {
     }
 
     public static boolean isValidUtf8(byte[] array, int offset, int length) {
-        int combinedBits = 0;
-        for (int index = offset; index < offset + length; index++) {
+        long combinedBits = 0;
+        int index = offset;
+        for (; index + Long.BYTES <= offset + length; index += Long.BYTES) {
+            combinedBits |= Bytes.getLong(array, index);
+        }
+        for (; index < offset + length; index++) {
             combinedBits |= array[index];
         }
-        if (combinedBits >= 0) {
+        if ((combinedBits & NON_ASCII_BITS) == 0) {
             return true;
         }
         try {

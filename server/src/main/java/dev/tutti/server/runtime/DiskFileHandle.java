@@ -16,6 +16,9 @@ final class DiskFileHandle implements FileHandle {
     /** The JDK copies each transfer through a native buffer of its size, which it then keeps for the thread. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    /** Copying this much from the page cache holds an event loop about as long as sending it does. */
+    private static final int MAX_NON_BLOCKING_READ_BYTES = 2 << 20;
+
     private final Path path;
     private final FileChannel channel;
 
@@ -49,9 +52,12 @@ final class DiskFileHandle implements FileHandle {
             return false;
         }
         try {
-            return pointReadDescriptor >= 0
-                    && length <= Linux.MAX_CACHED_READ_BYTES
-                    && Linux.readCached(pointReadDescriptor, position, target, offset, length);
+            boolean isRead = pointReadDescriptor >= 0 && length <= MAX_NON_BLOCKING_READ_BYTES;
+            for (int readBytes = 0; isRead && readBytes < length; readBytes += Linux.MAX_CACHED_READ_BYTES) {
+                int pieceLength = Math.min(length - readBytes, Linux.MAX_CACHED_READ_BYTES);
+                isRead = Linux.readCached(pointReadDescriptor, position + readBytes, target, offset + readBytes, pieceLength);
+            }
+            return isRead;
         } finally {
             descriptorLock.unlockRead(stamp);
         }

@@ -40,6 +40,8 @@ public final class WriteAheadLog {
     /** Bounds the time for which a large batch holds the loop. */
     private static final int MAX_APPLIED_PER_TASK = 128;
 
+    private static final int MAX_SPARE_BATCH_COUNT = 4;
+
     private static final class Batch {
         final ByteWriter frame = new ByteWriter(LogLayout.ALIGNMENT);
         final List<LogRecord> records = new ArrayList<>();
@@ -61,7 +63,7 @@ public final class WriteAheadLog {
     /** The last of batches, while it still takes records. */
     private @Nullable Batch openBatch;
 
-    private @Nullable Batch spareBatch;
+    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
     private @Nullable IOException failure;
     private boolean isCommitting;
     private boolean isCommitScheduled;
@@ -99,8 +101,7 @@ public final class WriteAheadLog {
     }
 
     private Batch beginBatch() {
-        Batch batch = spareBatch == null ? new Batch() : spareBatch;
-        spareBatch = null;
+        Batch batch = spareBatches.isEmpty() ? new Batch() : spareBatches.pop();
         batch.frame.clear().reserve(LogLayout.HEADER_BYTES);
         batches.add(batch);
         openBatch = batch;
@@ -223,7 +224,9 @@ public final class WriteAheadLog {
         batch.records.clear();
         batch.callbacks.clear();
         batch.appliedCount = 0;
-        spareBatch = batch;
+        if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
+ spareBatches.push(batch);
+}
         isCommitting = false;
         scheduleCommit();
     }

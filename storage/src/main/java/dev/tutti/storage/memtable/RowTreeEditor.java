@@ -1,5 +1,6 @@
 package dev.tutti.storage.memtable;
 
+import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ final class RowTreeEditor {
     private static final int MAX_CHILD_COUNT = 32;
     private static final int NODE_OVERHEAD_BYTES = 56;
 
+    private final RowMerger merger = new RowMerger();
     private final RowSplice splice = new RowSplice();
     private final RowCursor row = new RowCursor();
     private final RowCursor probe = new RowCursor();
@@ -53,6 +55,11 @@ final class RowTreeEditor {
     /** Appends to replacements the nodes, of the same height, that replace node. */
     private void mergeNode(RowTree node, byte[] rows, int start, int end, List<RowTree> replacements) {
         RowTree[] children = node.children();
+        if (children == null && end - start == rows.length && replacesLargeRow(rows, node.firstLeaf())) {
+            grownBytes += rows.length - node.firstLeaf().length;
+            replacements.add(RowTree.ofLeaf(rows));
+            return;
+        }
         if (children == null) {
             splitLeaf(mergeRows(node.firstLeaf(), 0, rows, start, end), replacements);
             return;
@@ -71,6 +78,17 @@ final class RowTreeEditor {
         }
         newChildren.addAll(oldChildren.subList(copiedCount, children.length));
         groupChildren(newChildren, replacements);
+    }
+
+    /** Returns whether both row lists are one row with the same key, and update is large and is their merge. */
+    private boolean replacesLargeRow(byte[] update, byte[] leaf) {
+        return update.length >= RowMerger.MIN_LARGE_ROW_BYTES
+                && row.reset(update).next()
+                && row.rowLength() == update.length
+                && probe.reset(leaf).next()
+                && probe.rowLength() == leaf.length
+                && row.compareKey(probe) == 0
+                && merger.supersedes(row, probe);
     }
 
     /** Returns the offset of the first row after the current one that is not below sibling, or end. */

@@ -64,13 +64,23 @@ public final class MergedRows implements RowIterator {
         }
         row = sourceRows[0];
         for (int index = 1; index < consumedCount; index++) {
-            RowListWriter buffer = buffers[index & 1];
-            buffer.output().clear();
-            merger.mergeRow(row, sourceRows[index], buffer);
-            row = mergedRow.reset(buffer.output().array(), 0, buffer.output().length());
-            row.next();
+            row = mergeRow(row, sourceRows[index]);
         }
         return true;
+    }
+
+    private RowCursor mergeRow(RowCursor left, RowCursor right) {
+        if (left.rowLength() >= RowMerger.MIN_LARGE_ROW_BYTES && merger.supersedes(left, right)) {
+            return left;
+        }
+        if (right.rowLength() >= RowMerger.MIN_LARGE_ROW_BYTES && merger.supersedes(right, left)) {
+            return right;
+        }
+        RowListWriter buffer = buffers[left.array() == buffers[0].output().array() ? 1 : 0];
+        buffer.output().clear();
+        merger.mergeRow(left, right, buffer);
+        mergedRow.reset(buffer.output().array(), 0, buffer.output().length()).next();
+        return mergedRow;
     }
 
     private void swapSources(int first, int second) {
