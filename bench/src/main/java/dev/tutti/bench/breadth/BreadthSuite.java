@@ -76,7 +76,8 @@ public record BreadthSuite(
         return Stream.of(
                         new StatementCases(session, keyspace),
                         new SchemaCases(session, keyspace),
-                        new ExtremeCases(session, keyspace))
+                        new PartialReadCases(session, keyspace),
+new ExtremeCases(session, keyspace))
                 .filter(group -> selectCases(group).findAny().isPresent())
                 .toList();
     }
