@@ -64,6 +64,24 @@ class BlockAccessTest {
         }
     }
 
+    @Test
+    void cachesLargeBlocksThatAreReadRepeatedly() {
+        var cachingFixture = new EngineFixture(1, EngineFixture.createCachingSettings());
+        List<PartitionKey> readKeys = keys.subList(0, 2);
+        cachingFixture.writeFile(readKeys.stream()
+                .map(key -> createInsert(key, 0, 1, createLargeValue()))
+                .toList());
+        Runnable readAll = () -> readKeys.forEach(
+                key -> assertThat(cachingFixture.readTimestamps(key)).containsExactly(1L));
+        readAll.run();
+        readAll.run();
+        long blockCount = cachingFixture.engine.getStatistics().readBlockCount();
+
+        readAll.run();
+
+        assertThat(cachingFixture.engine.getStatistics().readBlockCount()).isEqualTo(blockCount);
+    }
+
     /** Returns a value that does not compress. */
     private static byte[] createLargeValue() {
         var value = new byte[LARGE_VALUE_BYTES];

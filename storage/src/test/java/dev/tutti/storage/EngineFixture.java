@@ -71,6 +71,12 @@ final class EngineFixture {
                 RANGE_COUNT, 64 << 20, 4096, 2048, 256, 32 << 10, 64 << 20, 8 << 20, 0, 0, 500_000_000);
     }
 
+    /** Like {@link #createManualFlushSettings}, with caches that hold all of a test's data. */
+    static StorageSettings createCachingSettings() {
+        return new StorageSettings(
+                RANGE_COUNT, 64 << 20, 4 << 20, 1 << 20, 256, 32 << 10, 64 << 20, 8 << 20, 0, 0, 500_000_000);
+    }
+
     /** Starts a process, after the previous one has ended. */
     CompletableFuture<StorageEngine> openEngine() {
         SimulatedProcess process = machine.startProcess();

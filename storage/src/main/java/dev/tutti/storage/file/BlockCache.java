@@ -2,21 +2,36 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.storage.rows.KeyHash;
+import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decompressed data blocks, for hot partitions that are too large for the partition cache. Direct-mapped. A block is
+ * Decompressed data blocks, for hot partitions that are too large for the partition cache. Blocks of normal size are
+ * direct-mapped; those of large rows are evicted least recently used first. A block is
  * admitted on its second consecutive miss in a slot, so blocks that are read once cause no garbage. Not thread-safe.
  */
 public final class BlockCache {
+    /** A block that would take a greater part of the memory for large blocks is not cached. */
+    private static final int MIN_LARGE_BLOCK_COUNT = 8;
+
     private record Entry(long fileId, long offset, ByteWriter content) {}
+
+    private record Address(long fileId, long offset) {}
 
     private final @Nullable Entry[] entries;
     private final long[] lastMissHashes;
     private final int maxContentBytes;
 
-    /** @param blockBytes the size at which a block ends; one more partition may nearly double it */
-    public BlockCache(long capacityBytes, int blockBytes) {
+    private final LinkedHashMap<Address, ByteWriter> largeBlocks = new LinkedHashMap<>(16, 0.75f, true);
+    private final long maxLargeBlockBytes;
+    private long largeBlockBytes;
+
+    /**
+     * @param maxLargeBlockBytes the memory for large blocks, in addition to capacityBytes
+     * @param blockBytes the size at which a block ends; one more partition may nearly double it
+     */
+    public BlockCache(long capacityBytes, long maxLargeBlockBytes, int blockBytes) {
+        this.maxLargeBlockBytes = maxLargeBlockBytes;
         maxContentBytes = 2 * blockBytes;
         int slotCount = Math.clamp(capacityBytes / maxContentBytes, 1, Integer.MAX_VALUE / 2);
         entries = new Entry[slotCount];
@@ -27,7 +42,10 @@ public final class BlockCache {
     @Nullable
     ByteWriter find(long fileId, long offset) {
         Entry entry = entries[getSlot(KeyHash.computeForBlock(fileId, offset))];
-        return entry != null && entry.fileId() == fileId && entry.offset() == offset ? entry.content() : null;
+        if (entry != null && entry.fileId() == fileId && entry.offset() == offset) {
+            return entry.content();
+        }
+        return largeBlocks.isEmpty() ? null : largeBlocks.get(new Address(fileId, offset));
     }
 
     /** Records a miss, and may store a copy of content. */
@@ -35,10 +53,30 @@ public final class BlockCache {
         long hash = KeyHash.computeForBlock(fileId, offset);
         int slot = getSlot(hash);
         int length = content.length();
-        if (lastMissHashes[slot] == hash && length <= maxContentBytes) {
-            entries[slot] = new Entry(fileId, offset, new ByteWriter(length).writeBytes(content.array(), 0, length));
+        if (lastMissHashes[slot] == hash
+                && length <= Math.max(maxContentBytes, maxLargeBlockBytes / MIN_LARGE_BLOCK_COUNT)) {
+            ByteWriter copy = new ByteWriter(length).writeBytes(content.array(), 0, length);
+            if (length <= maxContentBytes) {
+                entries[slot] = new Entry(fileId, offset, copy);
+            } else {
+                addLargeBlock(new Address(fileId, offset), copy);
+            }
+            // An evicted block has to be missed twice again.
+            hash = 0;
         }
         lastMissHashes[slot] = hash;
+    }
+
+    private void addLargeBlock(Address address, ByteWriter content) {
+        largeBlocks.put(address, content);
+        largeBlockBytes += content.length();
+        while (largeBlockBytes > maxLargeBlockBytes) {
+            largeBlockBytes -= largeBlocks.pollFirstEntry().getValue().length();
+        }
+    }
+
+    public long getLargeBlockBytes() {
+        return largeBlockBytes;
     }
 
     private int getSlot(long hash) {

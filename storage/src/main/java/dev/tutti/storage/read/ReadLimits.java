@@ -14,10 +14,11 @@ record ReadLimits(
         int maxWholeHeaderRowCount,
         int minSummarizedRowCount,
         long blockCacheBytes,
+        long maxLargeBlockBytes,
         long summaryCacheBytes) {
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
 
-    /** The blocks of wide partitions and their summaries each get this part of the partition cache's budget. */
+    /** The blocks of wide partitions get this part of the partition cache's budget. Their summaries may take as much, and large blocks twice that. */
     private static final int SIDE_CACHE_DIVISOR = 16;
 
     private static final int BLOCK_BYTES_PER_SUMMARIZED_ROW = 128;
@@ -30,6 +31,7 @@ record ReadLimits(
                 Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_HEADER_ROW),
                 Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_SUMMARIZED_ROW),
                 sideCacheBytes,
+                2 * sideCacheBytes,
                 sideCacheBytes);
     }
 }

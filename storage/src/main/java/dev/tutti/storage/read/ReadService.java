@@ -41,6 +41,7 @@ public final class ReadService {
     private final DamageTracker damage;
     private final FileStore store;
     private final PartitionCache cache;
+    private final BlockCache blockCache;
     private final ReadLimits limits;
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private final PartitionReader loopReader;
@@ -61,12 +62,12 @@ public final class ReadService {
         this.damage = damage;
         limits = ReadLimits.of(settings);
         cache = new PartitionCache(
-                settings.partitionCacheBytes() - limits.blockCacheBytes() - limits.summaryCacheBytes(),
+                settings.partitionCacheBytes() - limits.blockCacheBytes(),
                 limits.summaryCacheBytes(),
                 limits.maxWholePartitionBytes(),
                 settings.rangeCount());
         rangeCount = settings.rangeCount();
-        var blockCache = new BlockCache(limits.blockCacheBytes(), settings.blockBytes());
+        blockCache = new BlockCache(limits.blockCacheBytes(), limits.maxLargeBlockBytes(), settings.blockBytes());
         loopReader = new PartitionReader(blockCache, limits);
         loopRangeReader = new RangeReader(blockCache, rangeCount);
     }
@@ -139,7 +140,9 @@ public final class ReadService {
 
     /** Indexes come first: one of them saves a disk read for all of its thousands of partitions. */
     private void fillCache(PartitionReader reader, PartitionKey key) {
-        cache.setReservedBytes(store.getCachedIndexBytes());
+        cache.setReservedBytes(store.getCachedIndexBytes()
+                + blockCache.getLargeBlockBytes()
+                + cache.getSummaries().getSizeBytes());
         reader.fillCache(cache, key);
     }
 

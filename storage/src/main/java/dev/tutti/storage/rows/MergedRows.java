@@ -20,6 +20,7 @@ public final class MergedRows implements RowIterator {
     private int consumedCount;
 
     private int direction;
+    private int bufferIndex;
     private RowCursor row = mergedRow;
 
     /** Starts a merge; add all sources before the first row. */
@@ -76,7 +77,9 @@ public final class MergedRows implements RowIterator {
         if (right.rowLength() >= RowMerger.MIN_LARGE_ROW_BYTES && merger.supersedes(right, left)) {
             return right;
         }
-        RowListWriter buffer = buffers[left.array() == buffers[0].output().array() ? 1 : 0];
+        // The buffers alternate, since left may be in the previous one.
+        bufferIndex ^= 1;
+        RowListWriter buffer = buffers[bufferIndex];
         buffer.output().clear();
         merger.mergeRow(left, right, buffer);
         mergedRow.reset(buffer.output().array(), 0, buffer.output().length()).next();
