@@ -2,6 +2,8 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
+import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -69,6 +71,9 @@ public interface Convergence {
      * {@link #NO_WATERMARK} if this shard does not replicate the range.
      */
     long getRangeWatermark(int keyspaceId, int range);
+
+    /** Returns the least watermark of the ranges, or nothing unless all of them are {@link ReadReadiness#READY}. */
+    OptionalLong findWatermarkIfReady(int keyspaceId, BitSet ranges);
 
     /**
      * Makes target pull a partition from source. When the future succeeds, target durably has every atom of the

@@ -14,6 +14,8 @@ import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferCounters;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
+import java.util.BitSet;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -192,6 +194,16 @@ public final class ConvergenceService implements Convergence {
     public long getRangeWatermark(int keyspaceId, int range) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
         return keyspace == null ? NO_WATERMARK : keyspace.getDurableWatermark(range);
+    }
+
+    @Override
+    public OptionalLong findWatermarkIfReady(int keyspaceId, BitSet ranges) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace != null
+                        && keyspace.excludeKnownSettled(ranges).stream()
+                                .allMatch(range -> getReadReadiness(keyspaceId, range) == ReadReadiness.READY)
+                ? OptionalLong.of(keyspace.getMinDurableWatermark(ranges))
+                : OptionalLong.empty();
     }
 
     @Override

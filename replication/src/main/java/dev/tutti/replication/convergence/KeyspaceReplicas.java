@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence;
 
+import dev.tutti.core.data.RangeValues;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -77,6 +78,12 @@ final class KeyspaceReplicas {
         return settledRanges.get(range);
     }
 
+    BitSet excludeKnownSettled(BitSet ranges) {
+        var others = (BitSet) ranges.clone();
+        others.andNot(settledRanges);
+        return others;
+    }
+
     boolean isKnownAllSettled() {
         return settledRanges.cardinality() == replicas.size();
     }
@@ -86,6 +93,10 @@ final class KeyspaceReplicas {
         if (replica.equals(replicasByRange[replica.range])) {
             durableWatermarks[replica.range] = replica.durableWatermark;
         }
+    }
+
+    long getMinDurableWatermark(BitSet ranges) {
+        return RangeValues.findMinimum(durableWatermarks, ranges);
     }
 
     long getDurableWatermark(int range) {

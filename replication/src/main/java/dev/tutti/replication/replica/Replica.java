@@ -10,13 +10,13 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Transport;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether one shard may apply a write or answer a read, and does so. Confined to the shard's event loop. */
@@ -236,18 +236,18 @@ public final class Replica {
 
         /** Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be vouched for. */
         private boolean checkMayList(int keyspaceId, BitSet ranges) {
-            boolean isSameEpoch = fence.epoch() == shard.metadata().get().getEpoch();
-            watermark = Long.MAX_VALUE;
-            for (int listed = ranges.nextSetBit(0); listed >= 0; listed = ranges.nextSetBit(listed + 1)) {
-                if (!isSameEpoch && checkFence(fence, request.command().key(), listed, responder) == null) {
-                    return false;
-                }
-                if (convergence.getReadReadiness(keyspaceId, listed) != ReadReadiness.READY) {
-                    responder.respond(ReplicaStatus.NOT_READY, 0);
-                    return false;
-                }
-                watermark = Math.min(watermark, convergence.getRangeWatermark(keyspaceId, listed));
+            if (fence.epoch() != shard.metadata().get().getEpoch()
+                    && ranges.stream()
+                            .anyMatch(listed ->
+                                    checkFence(fence, request.command().key(), listed, responder) == null)) {
+                return false;
             }
+            OptionalLong minWatermark = convergence.findWatermarkIfReady(keyspaceId, ranges);
+            if (minWatermark.isEmpty()) {
+                responder.respond(ReplicaStatus.NOT_READY, 0);
+                return false;
+            }
+            watermark = minWatermark.getAsLong();
             return true;
         }
 

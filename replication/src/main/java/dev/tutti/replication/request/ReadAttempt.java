@@ -51,7 +51,9 @@ abstract class ReadAttempt extends Attempt {
     final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         switch (status) {
             case OK, SAME_HASH -> {
-                read.recordWatermark(route, detail);
+                if (detail > command.repairedStamp()) {
+                    read.recordWatermark(route, detail);
+                }
                 handleAnswer(slot, status, result);
             }
             case STALE_METADATA -> retryAtEpoch(slot, detail);

@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ListingScope;
+import dev.tutti.core.data.RangeValues;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.convergence.Convergence;
@@ -40,22 +41,17 @@ final class ReadRequest extends Request<ReadResult> {
     }
 
     private long getWatermark(Route route) {
-        long watermark = route.watermarks[range];
-        for (int other = getNextRange(range); other >= 0; other = getNextRange(other)) {
-            watermark = Math.min(watermark, route.watermarks[other]);
-        }
-        return watermark;
+        return listing == null ? route.watermarks[range] : RangeValues.findMinimum(route.watermarks, listing.ranges());
     }
 
     /** Records a replica's report that none of this request's ranges has a lower watermark. */
     void recordWatermark(Route route, long watermark) {
-        for (int reported = range; reported >= 0; reported = getNextRange(reported)) {
-            route.watermarks[reported] = Math.max(route.watermarks[reported], watermark);
+        long[] watermarks = route.watermarks;
+        if (listing == null) {
+            watermarks[range] = Math.max(watermarks[range], watermark);
+        } else {
+            listing.ranges().stream().forEach(listed -> watermarks[listed] = Math.max(watermarks[listed], watermark));
         }
-    }
-
-    private int getNextRange(int previous) {
-        return listing == null ? -1 : listing.ranges().nextSetBit(previous + 1);
     }
 
     @Override
