@@ -104,8 +104,7 @@ final class InMemoryDataService implements DataService {
         int rowLimit = loop.getRandom().nextInt(4) == 0 ? 1 : command.liveRowLimit();
         List<Integer> droppedIds =
                 cluster.getMetadata().getTable(command.key().tableId()).droppedColumnIds();
-        builder.begin(new ReadCommand(
-                command.key(), command.slices(), command.isReversed(), rowLimit, command.nowSeconds(), droppedIds, 0));
+        builder.begin(command.selectPartition(command.key(), rowLimit).withVisibility(droppedIds, 0));
         rows.headMap(RowSlice.ALL.start()).values().forEach(row -> builder.addHeaderRow(openRow(row)));
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
             NavigableMap<byte[], byte[]> selected = rows.subMap(slice.start(), true, slice.end(), false);

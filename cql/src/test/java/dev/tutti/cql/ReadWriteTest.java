@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
+import dev.tutti.core.data.ReadResultBuilder;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -51,6 +52,21 @@ class ReadWriteTest {
 
         assertThat(String.join(",", rows).replaceAll("[ ']", "").replace(',', ' '))
                 .isEqualTo(expectedRows);
+    }
+
+    /** The values that are left out exceed what one read or listing passes. */
+    @Test
+    void returnsRowsWhoseOnlyCellsAreLargeAndUnselected() {
+        String body = "x".repeat(ReadResultBuilder.MAX_OMITTED_VALUE_BYTES / 2);
+        client.run("CREATE TABLE d (k int, c int, s text STATIC, title text, body text, PRIMARY KEY (k, c))");
+        client.run("UPDATE d SET s = '" + body + body + "' WHERE k = 1");
+        for (int row = 1; row <= 3; row++) {
+            client.run("UPDATE d SET body = '" + body + "' WHERE k = 1 AND c = " + row);
+        }
+
+        assertThat(client.select("SELECT c, title FROM d WHERE k = 1")).containsExactly("1 null", "2 null", "3 null");
+        assertThat(client.select("SELECT count(*) FROM d")).containsExactly("3");
+        assertThat(client.select("SELECT body FROM d LIMIT 1")).containsExactly("'" + body + "'");
     }
 
     @Test

@@ -32,20 +32,7 @@ class DeletedRowsTest {
     private static final PartitionKey KEY = TestMutations.createKey(0);
     private static final int ROW_COUNT = 60;
 
-    private final EngineFixture fixture = new EngineFixture(
-            1,
-            new StorageSettings(
-                    EngineFixture.RANGE_COUNT,
-                    64 << 20,
-                    4 << 20,
-                    1 << 20,
-                    256,
-                    32 << 10,
-                    64 << 20,
-                    8 << 20,
-                    0,
-                    0,
-                    500_000_000));
+    private final EngineFixture fixture = new EngineFixture(1, EngineFixture.createCachingSettings());
     private final ReferenceStore model = new ReferenceStore(new TreeMap<>());
 
     @Test
@@ -65,7 +52,7 @@ class DeletedRowsTest {
         var mutations = new ArrayList<>(List.of(insert));
         IntStream.range(0, deletedCount).mapToObj(createDeletion).forEach(mutations::add);
         fixture.writeFile(mutations);
-        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0, List.of(), 1);
+        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0, List.of(), 1, 0);
         fixture.await(fixture.startRead(command));
         long blockCount = fixture.engine.getStatistics().readBlockCount();
 
@@ -151,6 +138,7 @@ class DeletedRowsTest {
                 random.nextInt(1, 10),
                 second - random.nextInt(10),
                 random.nextInt(10) == 0 ? List.of(COLUMN_ID) : List.of(),
-                (second - random.nextInt(20)) * SECOND);
+                (second - random.nextInt(20)) * SECOND,
+                0);
     }
 }

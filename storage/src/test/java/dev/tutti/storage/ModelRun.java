@@ -151,7 +151,8 @@ final class ModelRun {
                 random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 20),
                 nowMicros / SECOND,
                 List.of(),
-                purgeHorizon);
+                purgeHorizon,
+                random.nextLong());
         ReadResult expected = model.read(command);
         readChecks.add(fixture.startRead(command)
                 .thenAccept(actual ->
@@ -206,7 +207,8 @@ final class ModelRun {
                 random.nextInt(1, 20),
                 nowMicros / SECOND,
                 List.of(),
-                purgeHorizon);
+                purgeHorizon,
+                random.nextLong());
         int rowLimit = random.nextInt(1, 100);
 
         var ranges = new BitSet();

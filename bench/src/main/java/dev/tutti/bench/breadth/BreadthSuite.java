@@ -77,7 +77,7 @@ public record BreadthSuite(
                         new StatementCases(session, keyspace),
                         new SchemaCases(session, keyspace),
                         new PartialReadCases(session, keyspace),
-new ExtremeCases(session, keyspace))
+                        new ExtremeCases(session, keyspace))
                 .filter(group -> selectCases(group).findAny().isPresent())
                 .toList();
     }

@@ -62,10 +62,15 @@ final class PartialReadCases extends CaseGroup {
                         "static-read",
                         number -> readNames(
                                 1, "SELECT id, owner FROM $feeds WHERE id = ? LIMIT 1", number % PARTITION_COUNT)),
-                new BreadthCase("in-100-partitions", SCAN_CONCURRENCY, _ -> readNames(
-                        100,
-                        "SELECT id, item FROM $feeds WHERE id IN ? AND position = 7",
-                        IntStream.range(0, 100).mapToObj(id -> (long) id).toList())),
+                new BreadthCase(
+                        "in-100-partitions",
+                        SCAN_CONCURRENCY,
+                        _ -> readNames(
+                                100,
+                                "SELECT id, item FROM $feeds WHERE id IN ? AND position = 7",
+                                IntStream.range(0, 100)
+                                        .mapToObj(id -> (long) id)
+                                        .toList())),
                 createScan("distinct-scan", PARTITION_COUNT, "SELECT DISTINCT id, owner FROM $feeds"),
                 createScan("first-of-each-scan", PARTITION_COUNT, "SELECT id, item FROM $feeds PER PARTITION LIMIT 1"),
                 createScan("first-rows-scan", LIMIT, "SELECT id, item FROM $feeds LIMIT " + LIMIT),
@@ -85,7 +90,8 @@ final class PartialReadCases extends CaseGroup {
     /** @param cql selects the id and a column that holds its name */
     private BreadthCase.Read readNames(int rowCount, String cql, Object... values) {
         return new BreadthCase.Read(
-                bind(cql, values), testRows(rowCount, (row, _) -> formatName(row.getLong(0)).equals(row.getString(1))));
+                bind(cql, values),
+                testRows(rowCount, (row, _) -> formatName(row.getLong(0)).equals(row.getString(1))));
     }
 
     private BreadthCase.Read readBody(String table, long id) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param hiddenColumnIds dropped columns, whose atoms are omitted
  * @param repairedStamp a range watermark known before the read began. Dead atoms with a stamp at or below it are
  *     omitted, since every replica has applied them. The coordinator sets it.
+ * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
+ *     Their atoms remain, since they decide whether a row exists.
  */
 public record ReadCommand(
         PartitionKey key,
@@ -27,20 +29,54 @@ public record ReadCommand(
         int liveRowLimit,
         long nowSeconds,
         List<Integer> hiddenColumnIds,
-        long repairedStamp) {
+        long repairedStamp,
+        long unselectedColumnMask) {
+    /** Returning a shorter value costs less than encoding its row again. */
+    public static final int MIN_OMITTED_VALUE_BYTES = 512;
 
     public ReadCommand(PartitionKey key, List<RowSlice> slices, boolean isReversed, int liveRowLimit, long nowSeconds) {
-        this(key, slices, isReversed, liveRowLimit, nowSeconds, List.of(), Long.MIN_VALUE);
+        this(key, slices, isReversed, liveRowLimit, nowSeconds, 0);
+    }
+
+    public ReadCommand(
+            PartitionKey key,
+            List<RowSlice> slices,
+            boolean isReversed,
+            int liveRowLimit,
+            long nowSeconds,
+            long unselectedColumnMask) {
+        this(key, slices, isReversed, liveRowLimit, nowSeconds, List.of(), Long.MIN_VALUE, unselectedColumnMask);
+    }
+
+    /** Returns whether a result has the current atom with an empty value in place of its own. */
+    boolean omitsValue(AtomCursor atom) {
+        return atom.valueLength() >= MIN_OMITTED_VALUE_BYTES && (unselectedColumnMask & (1L << atom.columnId())) != 0;
     }
 
     /** Returns this command with the fields that the coordinator sets. */
     public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedStamp) {
-        return new ReadCommand(key, slices, isReversed, liveRowLimit, nowSeconds, newHiddenColumnIds, newRepairedStamp);
+        return new ReadCommand(
+                key,
+                slices,
+                isReversed,
+                liveRowLimit,
+                nowSeconds,
+                newHiddenColumnIds,
+                newRepairedStamp,
+                unselectedColumnMask);
     }
 
     /** Returns this command for another partition. */
     public ReadCommand selectPartition(PartitionKey newKey, int newLiveRowLimit) {
-        return new ReadCommand(newKey, slices, isReversed, newLiveRowLimit, nowSeconds, hiddenColumnIds, repairedStamp);
+        return new ReadCommand(
+                newKey,
+                slices,
+                isReversed,
+                newLiveRowLimit,
+                nowSeconds,
+                hiddenColumnIds,
+                repairedStamp,
+                unselectedColumnMask);
     }
 
     /** Returns the command that reads what lies beyond a {@link ReadResult#boundary}. */
@@ -77,7 +113,14 @@ public record ReadCommand(
                 .filter(slice -> !slice.isEmpty())
                 .toList();
         return new ReadCommand(
-                key, restricted, isReversed, newLiveRowLimit, nowSeconds, hiddenColumnIds, repairedStamp);
+                key,
+                restricted,
+                isReversed,
+                newLiveRowLimit,
+                nowSeconds,
+                hiddenColumnIds,
+                repairedStamp,
+                unselectedColumnMask);
     }
 
     public void writeTo(ByteWriter output) {
@@ -92,7 +135,8 @@ public record ReadCommand(
         output.writeBoolean(isReversed)
                 .writeVarInt(liveRowLimit)
                 .writeLong(nowSeconds)
-                .writeLong(repairedStamp);
+                .writeLong(repairedStamp)
+                .writeLong(unselectedColumnMask);
     }
 
     public static ReadCommand readFrom(ByteReader input) {
@@ -114,6 +158,7 @@ public record ReadCommand(
                 input.readVarInt(),
                 input.readLong(),
                 hiddenColumnIds,
+                input.readLong(),
                 input.readLong());
     }
 }

@@ -3,7 +3,6 @@ package dev.tutti.core.data;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import java.util.List;
-import java.util.function.Predicate;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -21,12 +20,14 @@ public final class ReadResultBuilder {
     /** A read stops after its regular rows reach this size. */
     public static final int MAX_RESULT_BYTES = 256 << 10;
 
+    /** A read stops after leaving out this many bytes of unselected values, which it still had to load. */
+    public static final int MAX_OMITTED_VALUE_BYTES = 2 << 20;
+
     private final ByteWriter output = new ByteWriter();
     private final RowListWriter writer = new RowListWriter(output);
     private final PartitionTombstones tombstones = new PartitionTombstones();
     private final RowCursor sourceRow = new RowCursor();
     private final AtomCursor atom = new AtomCursor();
-    private final Predicate<AtomCursor> visibilityFilter = this::isVisible;
     private final IntArrayList sourceRowOffsets = new IntArrayList();
 
     /** Where each regular row of a reversed read starts in output. */
@@ -38,6 +39,7 @@ public final class ReadResultBuilder {
     private int headerRowCount;
     private int returnedRowCount;
     private int omittedRowCount;
+    private long omittedValueBytes;
     private int liveRowCount;
     private byte @Nullable [] boundary;
 
@@ -56,6 +58,7 @@ public final class ReadResultBuilder {
         headerLength = 0;
         returnedRowCount = 0;
         omittedRowCount = 0;
+        omittedValueBytes = 0;
         liveRowCount = 0;
         boundary = null;
     }
@@ -66,6 +69,8 @@ public final class ReadResultBuilder {
         if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(row)) {
             appendVisibleAtoms(row);
             headerLength = output.length();
+            // A large static value must not end the read before its first regular row.
+            omittedValueBytes = Math.min(omittedValueBytes, MAX_OMITTED_VALUE_BYTES - 1);
         }
     }
 
@@ -78,6 +83,7 @@ public final class ReadResultBuilder {
         if (liveRowCount >= command.liveRowLimit()
                 || returnedRowCount >= MAX_RETURNED_ROW_COUNT
                 || omittedRowCount >= MAX_OMITTED_ROW_COUNT
+                || omittedValueBytes >= MAX_OMITTED_VALUE_BYTES
                 || output.length() - headerLength >= MAX_RESULT_BYTES) {
             boundary = command.isReversed() ? RowKeys.computeSuccessor(row.copyKey()) : row.copyKey();
             return false;
@@ -108,6 +114,10 @@ public final class ReadResultBuilder {
 
     public int getOmittedRowCount() {
         return omittedRowCount;
+    }
+
+    public long getOmittedValueBytes() {
+        return omittedValueBytes;
     }
 
     public int getLiveRowCount() {
@@ -173,18 +183,32 @@ public final class ReadResultBuilder {
         boolean isLive = false;
         int visibleCount = 0;
         int atomCount = 0;
+        boolean omitsValue = false;
         for (atom.reset(row); atom.next(); atomCount++) {
             if (isVisible(atom)) {
                 visibleCount++;
                 isLive |= atom.isLive(command.nowSeconds());
+                omitsValue |= command.omitsValue(atom);
             }
         }
-        if (visibleCount == atomCount) {
+        if (visibleCount == atomCount && !omitsValue) {
             writer.copyRow(row);
         } else if (visibleCount > 0) {
-            writer.copyRow(row, visibilityFilter);
+            rewriteRow(row);
         }
         return isLive;
+    }
+
+    private void rewriteRow(RowCursor row) {
+        writer.beginRow(row);
+        for (atom.reset(row); atom.next(); ) {
+            if (isVisible(atom)) {
+                int valueLength = command.omitsValue(atom) ? 0 : atom.valueLength();
+                omittedValueBytes += atom.valueLength() - valueLength;
+                writer.copyAtom(atom, valueLength);
+            }
+        }
+        writer.endRow();
     }
 
     private boolean isVisible(AtomCursor candidate) {

@@ -76,13 +76,18 @@ public final class RowListWriter {
     }
 
     public void copyAtom(AtomCursor atom) {
+        copyAtom(atom, atom.valueLength());
+    }
+
+    /** Appends the current atom with the first valueLength bytes of its value. */
+    void copyAtom(AtomCursor atom, int valueLength) {
         if (writeHeader(
                 atom.kind(), atom.columnId(), atom.hasPath(), atom.timestamp(), atom.stamp(), atom.expirySeconds())) {
             if (atom.hasPath()) {
                 output.writeSizedBytes(atom.array(), atom.pathOffset(), atom.pathLength());
             }
             if (!atom.isTombstone()) {
-                output.writeSizedBytes(atom.array(), atom.valueOffset(), atom.valueLength());
+                output.writeSizedBytes(atom.array(), atom.valueOffset(), valueLength);
             }
         }
     }

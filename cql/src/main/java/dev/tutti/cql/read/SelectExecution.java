@@ -120,7 +120,8 @@ final class SelectExecution {
                     afterKey,
                     collector.getCapacity(),
                     template.partitionRowLimit(),
-                    request.getNowSeconds());
+                    request.getNowSeconds(),
+                    collector.selection.unselectedColumnMask());
         }
         advance();
     }
@@ -194,7 +195,8 @@ final class SelectExecution {
                 template.slices(),
                 template.isReversed(),
                 Math.min(collector.getCapacity(), template.partitionRowLimit()),
-                request.getNowSeconds()));
+                request.getNowSeconds(),
+                collector.selection.unselectedColumnMask()));
         if (lastRead == null) {
             firstRead = read;
         } else {

@@ -31,8 +31,14 @@ import java.util.Set;
  * @param terms one per result column; {@link #COUNT} stands for {@code COUNT(*)}
  * @param cellColumnIds per term, the id of the column if the term is just a column of one cell, else {@link #COMPUTED}
  * @param referencedColumns the table's columns that the terms read
+ * @param unselectedColumnMask see {@link dev.tutti.core.data.ReadCommand}
  */
-record Selection(Term[] terms, int[] cellColumnIds, ResultMetadata metadata, Set<Column> referencedColumns) {
+record Selection(
+        Term[] terms,
+        int[] cellColumnIds,
+        ResultMetadata metadata,
+        Set<Column> referencedColumns,
+        long unselectedColumnMask) {
     static final Term COUNT = _ -> Values.ofLong(0);
 
     private static final int COMPUTED = -1;
@@ -64,7 +70,16 @@ record Selection(Term[] terms, int[] cellColumnIds, ResultMetadata metadata, Set
                                 .map(selector -> ColumnSpec.of(table, selector.name(), selector.type()))
                                 .toList(),
                         computeVersion(table, referencedColumns, select.star != null)),
-                referencedColumns);
+                referencedColumns,
+                computeUnselectedMask(referencedColumns));
+    }
+
+    private static long computeUnselectedMask(Set<Column> referencedColumns) {
+        long selectedMask = 0;
+        for (Column column : referencedColumns) {
+            selectedMask |= 1L << column.id();
+        }
+        return ~selectedMask;
     }
 
     /** Table and column ids are never reused and drops only accumulate, so a changed layout never repeats a version. */

@@ -75,10 +75,18 @@ final class RecentWrites {
             int index = getIndex(sequence);
             Mutation write = tokens[index] == token ? durableWrites[index] : null;
             if (write != null && write.key().equals(command.key())) {
-                missingRows = subtractor.subtract(missingRows, write.rows());
+                missingRows = subtractor.subtract(missingRows, omitValues(write.rows(), command));
             }
         }
         return missingRows.length == 0;
+    }
+
+    /** Returns rows as an answer to command shows them, if that may differ in more than which atoms it has. */
+    private byte[] omitValues(byte[] rows, ReadCommand command) {
+        return command.unselectedColumnMask() == 0 || rows.length < ReadCommand.MIN_OMITTED_VALUE_BYTES
+                ? rows
+                : builder.build(command.selectPartition(command.key(), Integer.MAX_VALUE), rows)
+                        .rows();
     }
 
     /** A write that was applied may have been discarded since, for a move or a rebuild. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowLimit a page ends with the partition that reaches this many rows; each counts as at least one
  * @param partitionRowLimit the most live rows that are returned with one partition
  * @param nowSeconds the time that decides expiry
+ * @param unselectedColumnMask see {@link ReadCommand}
  */
 public record ListCommand(
         int tableId,
@@ -22,18 +23,40 @@ public record ListCommand(
         @Nullable PartitionKey afterKey,
         int rowLimit,
         int partitionRowLimit,
-        long nowSeconds) {
+        long nowSeconds,
+        long unselectedColumnMask) {
+    /** Selects all columns. */
+    public ListCommand(
+            int tableId,
+            long firstToken,
+            long lastToken,
+            @Nullable PartitionKey afterKey,
+            int rowLimit,
+            int partitionRowLimit,
+            long nowSeconds) {
+        this(tableId, firstToken, lastToken, afterKey, rowLimit, partitionRowLimit, nowSeconds, 0);
+    }
+
     /** Returns the command that lists the partitions above key. */
     public ListCommand resumeAfter(PartitionKey key) {
-        return new ListCommand(tableId, key.token(), lastToken, key, rowLimit, partitionRowLimit, nowSeconds);
+        return new ListCommand(
+                tableId, key.token(), lastToken, key, rowLimit, partitionRowLimit, nowSeconds, unselectedColumnMask);
     }
 
     public ListCommand withRowLimit(int newRowLimit) {
-        return new ListCommand(tableId, firstToken, lastToken, afterKey, newRowLimit, partitionRowLimit, nowSeconds);
+        return new ListCommand(
+                tableId,
+                firstToken,
+                lastToken,
+                afterKey,
+                newRowLimit,
+                partitionRowLimit,
+                nowSeconds,
+                unselectedColumnMask);
     }
 
     /** Returns the read whose first part a listed partition's result answers. */
     public ReadCommand createRead(PartitionKey key) {
-        return new ReadCommand(key, List.of(RowSlice.ALL), false, partitionRowLimit, nowSeconds);
+        return new ReadCommand(key, List.of(RowSlice.ALL), false, partitionRowLimit, nowSeconds, unselectedColumnMask);
     }
 }

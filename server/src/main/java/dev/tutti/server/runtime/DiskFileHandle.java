@@ -55,7 +55,8 @@ final class DiskFileHandle implements FileHandle {
             boolean isRead = pointReadDescriptor >= 0 && length <= MAX_NON_BLOCKING_READ_BYTES;
             for (int readBytes = 0; isRead && readBytes < length; readBytes += Linux.MAX_CACHED_READ_BYTES) {
                 int pieceLength = Math.min(length - readBytes, Linux.MAX_CACHED_READ_BYTES);
-                isRead = Linux.readCached(pointReadDescriptor, position + readBytes, target, offset + readBytes, pieceLength);
+                isRead = Linux.readCached(
+                        pointReadDescriptor, position + readBytes, target, offset + readBytes, pieceLength);
             }
             return isRead;
         } finally {

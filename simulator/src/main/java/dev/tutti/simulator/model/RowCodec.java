@@ -15,7 +15,9 @@ import java.util.SplittableRandom;
 
 /** Converts between the model's atoms and the production row format. */
 public final class RowCodec {
-    private static final int LARGE_VALUE_PERIOD = 61;
+    /** Multiples of this are encoded as large values. */
+    public static final int LARGE_VALUE_PERIOD = 61;
+
     private static final int LARGE_PADDING_BYTES = 3_000;
     private static final int MAX_SMALL_PADDING_BYTES = 40;
 

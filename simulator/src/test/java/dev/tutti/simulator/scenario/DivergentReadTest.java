@@ -3,6 +3,8 @@ package dev.tutti.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -60,6 +62,19 @@ class DivergentReadTest {
         scenario.writeOnlyTo(List.of(first, second), key, Atom.ofRowTombstone(3, 7, scenario.getTimestamp()));
         assertThat(scenario.readFrom(List.of(third, second), key, RowSlice.ALL, true, 1))
                 .containsExactly(10, 9, 8, 2, 1);
+    }
+
+    @Test
+    void repairsWholeValueThatReadDidNotSelect() {
+        int largeValue = RowCodec.LARGE_VALUE_PERIOD;
+        scenario.writeOnlyTo(List.of(second), key, scenario.createValue(1, largeValue));
+        var selectNothing = new ReadCommand(key, List.of(RowSlice.ALL), false, 10, 0, -1);
+
+        var result = (ReadResult) scenario.<ReadResult>callDataService(
+                first, (service, callback) -> service.read(selectNothing, ConsistencyLevel.ALL, callback));
+
+        assertThat(result.rows()).hasSizeBetween(1, ReadCommand.MIN_OMITTED_VALUE_BYTES);
+        scenario.requireAllCopies(key, largeValue);
     }
 
     /** CASSANDRA-2494. */

@@ -8,13 +8,11 @@ import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
-import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -136,20 +134,7 @@ class ListingTest {
     }
 
     private Object requestPage(ListCommand command, ConsistencyLevel consistency) {
-        var outcome = new CompletableFuture<Object>();
-        var callback = new RequestCallback<PartitionPage>() {
-            @Override
-            public void onSuccess(PartitionPage page) {
-                outcome.complete(page);
-            }
-
-            @Override
-            public void onFailure(RequestFailure failure) {
-                outcome.complete(failure);
-            }
-        };
-        var service = coordinator.getDataNode().getDataServices().getFirst();
-        coordinator.getProcess().getLoop(0).execute(() -> service.listPartitions(command, consistency, callback));
-        return scenario.simulation.await(outcome);
+        return scenario.<PartitionPage>callDataService(
+                coordinator, (service, callback) -> service.listPartitions(command, consistency, callback));
     }
 }

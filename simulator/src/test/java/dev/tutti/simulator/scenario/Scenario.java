@@ -11,6 +11,9 @@ import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.ReplicaInspector;
@@ -28,6 +31,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -220,6 +224,25 @@ final class Scenario {
             obstacle = cluster.findUnsettledState(startMicros);
             assertThat(getTimestamp() - startMicros).as("%s", obstacle).isLessThan(60_000_000);
         }
+    }
+
+    /** Sends a request that no checker records, and returns its result or its {@link RequestFailure}. */
+    <T> Object callDataService(SimulatedNode coordinator, BiConsumer<DataService, RequestCallback<T>> request) {
+        var outcome = new CompletableFuture<Object>();
+        var callback = new RequestCallback<T>() {
+            @Override
+            public void onSuccess(T result) {
+                outcome.complete(result);
+            }
+
+            @Override
+            public void onFailure(RequestFailure failure) {
+                outcome.complete(failure);
+            }
+        };
+        DataService service = coordinator.getDataNode().getDataServices().getFirst();
+        coordinator.getProcess().getLoop(0).execute(() -> request.accept(service, callback));
+        return simulation.await(outcome);
     }
 
     private <T> T restrictTo(List<SimulatedNode> replicas, Supplier<T> request) {

@@ -225,8 +225,8 @@ public final class WriteAheadLog {
         batch.callbacks.clear();
         batch.appliedCount = 0;
         if (spareBatches.size() < MAX_SPARE_BATCH_COUNT) {
- spareBatches.push(batch);
-}
+            spareBatches.push(batch);
+        }
         isCommitting = false;
         scheduleCommit();
     }

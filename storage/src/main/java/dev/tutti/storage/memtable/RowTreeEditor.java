@@ -1,7 +1,7 @@
 package dev.tutti.storage.memtable;
 
-import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowMerger;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -64,14 +64,8 @@ record DeletionSummary(ReadCommand origin, Repaired repaired, byte[] headerRows,
         Repaired repaired =
                 shouldAddRepaired ? new Repaired(deletions, maxTimestamp, deletions.computeSizeBytes()) : known;
         // An IN restriction may have thousands of slices.
-        var withoutSlices = new ReadCommand(
-                origin.key(),
-                List.of(),
-                origin.isReversed(),
-                0,
-                origin.nowSeconds(),
-                origin.hiddenColumnIds(),
-                origin.repairedStamp());
+        var withoutSlices = new ReadCommand(origin.key(), List.of(), origin.isReversed(), 0, origin.nowSeconds())
+                .withVisibility(origin.hiddenColumnIds(), origin.repairedStamp());
         return new DeletionSummary(withoutSlices, repaired, headerRows.toByteArray(), emptySlice);
     }
 

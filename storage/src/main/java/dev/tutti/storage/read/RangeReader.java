@@ -46,6 +46,7 @@ final class RangeReader {
                 openPartitions(KeySelection.selectRangesAfter(command.key(), scope.ranges(), rangeCount), view);
         output.clear();
         examinedRowCount = 0;
+        long omittedValueBytes = 0;
         int remainingCount = Math.min(scope.rowLimit(), RangeListing.MAX_ROW_COUNT);
         for (PartitionKey key = partitions.nextPartition(); key != null; key = partitions.nextPartition()) {
             int partitionRowLimit = Math.min(command.liveRowLimit(), remainingCount);
@@ -53,7 +54,9 @@ final class RangeReader {
                     key, readRows(command.selectPartition(key, partitionRowLimit), partitions.getUnfilteredRows()));
             RangeListing.appendPartition(partition, output);
             remainingCount -= Math.max(1, builder.getLiveRowCount());
+            omittedValueBytes += builder.getOmittedValueBytes();
             if (remainingCount <= 0
+                    || omittedValueBytes >= ReadResultBuilder.MAX_OMITTED_VALUE_BYTES
                     || examinedRowCount >= RangeListing.MAX_ROW_COUNT
                     || output.length() >= ReadResultBuilder.MAX_RESULT_BYTES) {
                 return RangeListing.finish(output, true);
