@@ -12,6 +12,7 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,21 @@ class FramingTest {
         first.getConnection().close();
         second.send(frame);
         assertThat(second.receiveFrame().message).isInstanceOf(Rows.class);
+    }
+
+    @Test
+    void chargesConnectionsThatAreNotReadyToABudgetOfTheirOwn() {
+        TestClient ready = node.connect();
+        byte[] frame = encodePadded(ready, 1, 9_000);
+        List<TestClient> anonymous = Stream.generate(node::open).limit(200).toList();
+
+        anonymous.forEach(client -> client.send(Arrays.copyOf(frame, 900)));
+
+        assertThat(TestClient.formatError(anonymous.getLast().receiveFrame().message))
+                .startsWith("OVERLOADED");
+        ready.send(Arrays.copyOf(frame, 9_000));
+        ready.send(Arrays.copyOfRange(frame, 9_000, frame.length));
+        assertThat(ready.receiveFrame().message).isInstanceOf(Rows.class);
     }
 
     @Test

@@ -60,7 +60,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         this.shard = shard;
         this.channel = channel;
         responses = new ResponseWriter(channel);
-        decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getBudget(), this);
+        decoder = new FrameDecoder(shard.getSettings().maxRequestBytes(), shard.getUnauthenticatedBudget(), this);
         session = new Session(shard, responses);
     }
 
@@ -198,7 +198,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
                     Frame.AUTHENTICATE,
                     output -> Wire.writeString(output, "org.apache.cassandra.auth.PasswordAuthenticator"));
         } else {
-            state = State.READY;
+            becomeReady();
             responses.writeFrame(streamId, Frame.READY, _ -> {});
         }
     }
@@ -235,10 +235,15 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
                 if (result == Authenticator.LoginResult.ACCEPTED) {
                     session.restrictToRole(roleName);
                 }
-                state = State.READY;
+                becomeReady();
                 responses.writeFrame(streamId, Frame.AUTH_SUCCESS, output -> Wire.writeBytes(output, null));
             }
         }
+    }
+
+    private void becomeReady() {
+        state = State.READY;
+        decoder.switchBudget(shard.getBudget());
     }
 
     private void refuseLogin(int streamId, ErrorCode code, String message) {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the connections of one shard loop share: services, admission state and reusable buffers. Confined to it. */
 public final class Shard {
+    /** How many connections can hold maxUnauthenticatedBytes at once. A login that arrives whole holds none. */
+    private static final int UNAUTHENTICATED_BUDGET_CONNECTION_COUNT = 16;
+
     private static final long TICKS_PER_MICROSECOND = 10;
 
     /** The variant bits of a UUID's low half, and the multicast bit that marks its node field as random. */
@@ -32,6 +35,7 @@ public final class Shard {
     private final CqlSettings settings;
     private final RequestObserver observer;
     private final ByteBudget budget;
+    private final ByteBudget unauthenticatedBudget;
     private final AdmissionControl admission;
     private final AtomicInteger inFlightCount = new AtomicInteger();
     private final RowView rowView = new RowView();
@@ -56,6 +60,8 @@ public final class Shard {
         this.settings = settings;
         this.observer = observer;
         budget = new ByteBudget(settings.maxInFlightBytesPerShard());
+        unauthenticatedBudget =
+                new ByteBudget((long) UNAUTHENTICATED_BUDGET_CONNECTION_COUNT * settings.maxUnauthenticatedBytes());
         admission = new AdmissionControl(
                 settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
     }
@@ -74,6 +80,11 @@ public final class Shard {
 
     public CqlSettings getSettings() {
         return settings;
+    }
+
+    /** Returns the budget of the connections that have not logged in, which must not crowd out requests. */
+    public ByteBudget getUnauthenticatedBudget() {
+        return unauthenticatedBudget;
     }
 
     public ByteBudget getBudget() {

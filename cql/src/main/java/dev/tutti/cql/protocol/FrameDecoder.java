@@ -22,9 +22,9 @@ public final class FrameDecoder {
     private static final int FIRST_WIDE_STREAM_VERSION = 3;
 
     private final int maxBodyLength;
-    private final ByteBudget budget;
     private final Handler handler;
     private final ByteReader body = new ByteReader();
+    private ByteBudget budget;
     private ByteWriter partialFrame = new ByteWriter(Frame.HEADER_LENGTH);
     private int chargedByteCount;
     private int skipByteCount;
@@ -41,6 +41,13 @@ public final class FrameDecoder {
         while (offset < end && !isStopped) {
             offset += consume(array, offset, end - offset);
         }
+    }
+
+    /** Releases the bytes received so far from the present budget, and charges all further ones to newBudget. */
+    public void switchBudget(ByteBudget newBudget) {
+        budget.release(chargedByteCount);
+        chargedByteCount = 0;
+        budget = newBudget;
     }
 
     /** Ignores all further input and releases the partial frame. */
