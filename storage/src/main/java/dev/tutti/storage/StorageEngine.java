@@ -2,10 +2,12 @@ package dev.tutti.storage;
 
 import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -43,6 +45,9 @@ public interface StorageEngine {
 
     /** Returns a copy of the durable values whose keys start with prefix. */
     SortedMap<String, byte[]> listState(String prefix);
+
+    /** Announces the partitions that are read next, so that their memory is loaded in parallel. */
+    void prefetch(List<PartitionKey> keys);
 
     /** Reads the partition as it is now. The callback runs inline unless the read needs the disk or is long. */
     void read(ReadCommand command, ReadCallback callback);

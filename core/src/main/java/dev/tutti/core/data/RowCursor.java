@@ -86,6 +86,17 @@ public final class RowCursor {
         return Arrays.copyOfRange(array(), keyOffset, keyOffset + keyLength);
     }
 
+    /** Returns whether both current rows have the same key and atoms, which is far cheaper than comparing the atoms. */
+    public boolean hasSameRow(RowCursor other) {
+        return Arrays.equals(
+                array(),
+                rowOffset,
+                bodyOffset + bodyLength,
+                other.array(),
+                other.rowOffset,
+                other.bodyOffset + other.bodyLength);
+    }
+
     public int compareKey(byte[] key) {
         return Arrays.compareUnsigned(array(), keyOffset, keyOffset + keyLength, key, 0, key.length);
     }

@@ -75,8 +75,9 @@ public final class RowMerger {
         boolean hasLeft = left.next();
         boolean hasRight = right.next();
         while (hasLeft && hasRight) {
-            int order = left.compareKey(right);
-            if (order == 0) {
+            boolean isSameRow = left.hasSameRow(right);
+            int order = isSameRow ? 0 : left.compareKey(right);
+            if (order == 0 && !isSameRow) {
                 mergeRow(left, right, output);
             } else {
                 output.copyRow(order < 0 ? left : right);

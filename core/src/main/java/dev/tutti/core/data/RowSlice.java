@@ -38,6 +38,16 @@ public record RowSlice(byte[] start, byte[] end) {
                 Arrays.compareUnsigned(end, other.end) <= 0 ? end : other.end);
     }
 
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof RowSlice slice && Arrays.equals(start, slice.start) && Arrays.equals(end, slice.end);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(start);
+    }
+
     public void writeTo(ByteWriter output) {
         output.writeSizedBytes(start).writeSizedBytes(end);
     }

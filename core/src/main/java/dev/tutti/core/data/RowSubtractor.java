@@ -18,12 +18,17 @@ public final class RowSubtractor {
         output.clear();
         boolean hasOtherRow = otherRow.reset(otherRows).next();
         for (row.reset(rows); row.next(); ) {
+            if (hasOtherRow && otherRow.hasSameRow(row)) {
+                hasOtherRow = otherRow.next();
+                continue;
+            }
             while (hasOtherRow && otherRow.compareKey(row) < 0) {
                 hasOtherRow = otherRow.next();
             }
             if (hasOtherRow && otherRow.compareKey(row) == 0) {
                 hasOtherAtom = otherAtom.reset(otherRow).next();
                 writer.copyRow(row, absenceFilter);
+                hasOtherRow = otherRow.next();
             } else {
                 writer.copyRow(row);
             }

@@ -19,44 +19,64 @@ final class RecentWrites {
 
     private static final int MAX_KEPT_BYTES = 2 << 20;
 
-    private final long[] tokens = new long[CAPACITY];
+    /** Chains the writes by the hash of their partition. Sequence numbers start at 1, so 0 ends a chain. */
+    private final long[] latestSequences = new long[CAPACITY];
+
+    private final long[] previousSequences = new long[CAPACITY];
+    private final long[] minStamps = new long[CAPACITY];
+    private final long[] maxStamps = new long[CAPACITY];
+    private final int[] keyHashes = new int[CAPACITY];
     private final @Nullable Mutation[] durableWrites = new Mutation[CAPACITY];
     private final RowSubtractor subtractor = new RowSubtractor();
     private final RowMerger merger = new RowMerger();
     private final ReadResultBuilder builder = new ReadResultBuilder();
-    private long admittedCount;
+    private long nextSequence = 1;
 
-    /** The log completes writes in the order of their admission, so all later ones are pending. */
-    private long completedCount;
+    /** The log completes writes in the order of their admission, so all later ones are pending too. */
+    private long firstPendingSequence = 1;
 
-    private long evictedCount;
+    private long firstKeptSequence = 1;
     private long keptBytes;
 
-    void recordAdmission(PartitionKey key) {
-        while (admittedCount - evictedCount >= CAPACITY || keptBytes > MAX_KEPT_BYTES) {
-            int index = getIndex(evictedCount++);
+    void recordAdmission(PartitionKey key, Mutation.Times times) {
+        while (nextSequence - firstKeptSequence >= CAPACITY || keptBytes > MAX_KEPT_BYTES) {
+            int index = getIndex(firstKeptSequence++);
             keptBytes -= getSizeBytes(durableWrites[index]);
             durableWrites[index] = null;
         }
-        tokens[getIndex(admittedCount++)] = key.token();
+        int keyHash = key.hashCode();
+        keyHashes[getIndex(nextSequence)] = keyHash;
+        minStamps[getIndex(nextSequence)] = times.minStamp();
+        maxStamps[getIndex(nextSequence)] = times.maxStamp();
+        previousSequences[getIndex(nextSequence)] = latestSequences[getIndex(keyHash)];
+        latestSequences[getIndex(keyHash)] = nextSequence++;
     }
 
     /** Completes the oldest pending write. durableWrite is that write, or null if it failed. */
     void recordCompletion(@Nullable Mutation durableWrite) {
-        if (completedCount >= evictedCount) {
-            durableWrites[getIndex(completedCount)] = durableWrite;
+        if (firstPendingSequence >= firstKeptSequence) {
+            durableWrites[getIndex(firstPendingSequence)] = durableWrite;
             keptBytes += getSizeBytes(durableWrite);
         }
-        completedCount++;
+        firstPendingSequence++;
     }
 
     /** Returns false only if every admitted write to the partition is visible or has failed. */
     boolean mayHavePendingWrite(PartitionKey key) {
-        boolean isPending = completedCount < evictedCount;
-        for (long sequence = completedCount; sequence < admittedCount && !isPending; sequence++) {
-            isPending = tokens[getIndex(sequence)] == key.token();
+        return firstPendingSequence < firstKeptSequence || findLatestWrite(key) >= firstPendingSequence;
+    }
+
+    private long findLatestWrite(PartitionKey key) {
+        return findWrite(key, latestSequences[getIndex(key.hashCode())]);
+    }
+
+    /** Follows a chain from sequence to the first write with key's hash. Returns less than firstKeptSequence if none is kept. */
+    private long findWrite(PartitionKey key, long firstSequence) {
+        long sequence = firstSequence;
+        while (sequence >= firstKeptSequence && keyHashes[getIndex(sequence)] != key.hashCode()) {
+            sequence = previousSequences[getIndex(sequence)];
         }
-        return isPending;
+        return sequence;
     }
 
     /**
@@ -70,11 +90,16 @@ final class RecentWrites {
         if (missingRows.length > 0 && !isSuperseded(missingRows, command, answer)) {
             return false;
         }
-        long token = command.key().token();
-        for (long sequence = completedCount - 1; sequence >= evictedCount && missingRows.length > 0; sequence--) {
+        PartitionKey key = command.key();
+        Mutation.Times missingTimes = new Mutation(key, missingRows).computeTimes();
+        for (long sequence = findLatestWrite(key);
+                sequence >= firstKeptSequence && missingRows.length > 0;
+                sequence = findWrite(key, previousSequences[getIndex(sequence)])) {
             int index = getIndex(sequence);
-            Mutation write = tokens[index] == token ? durableWrites[index] : null;
-            if (write != null && write.key().equals(command.key())) {
+            Mutation write = durableWrites[index];
+            boolean mayHaveAtom =
+                    maxStamps[index] >= missingTimes.minStamp() && minStamps[index] <= missingTimes.maxStamp();
+            if (mayHaveAtom && write != null && write.key().equals(key)) {
                 missingRows = subtractor.subtract(missingRows, omitValues(write.rows(), command));
             }
         }

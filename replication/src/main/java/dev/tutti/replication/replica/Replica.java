@@ -133,7 +133,7 @@ public final class Replica {
 
         /** A merged hint has several stamps. It enters the sums at both ends, so any round that it spans scans. */
         void record() {
-            recentWrites.recordAdmission(mutation.key());
+            recentWrites.recordAdmission(mutation.key(), times);
             long hash = mutation.computeHash();
             convergence.recordAdmittedWrite(keyspaceId, range, times.minStamp(), hash);
             if (times.maxStamp() != times.minStamp()) {

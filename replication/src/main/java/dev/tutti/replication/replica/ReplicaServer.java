@@ -22,12 +22,14 @@ public final class ReplicaServer {
 
     private final ShardContext shard;
     private final Replica replica;
+    private final ReadBatcher readBatcher;
     private final ByteWriter message = new ByteWriter();
     private int waitingCount;
 
     public ReplicaServer(ShardContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
+        readBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetch);
     }
 
     public void start() {
@@ -51,10 +53,11 @@ public final class ReplicaServer {
         var responder = new RemoteResponder(sender, MessageType.READ_RESPONSE, payload);
         Fence fence = Fence.readFrom(payload);
         ReplicaRead request = ReplicaRead.readFrom(payload);
+        Runnable read = () -> replica.read(fence, request, responder);
         if (isBehind(fence)) {
-            runAfterFetch(fence, responder, () -> replica.read(fence, request, responder));
+            runAfterFetch(fence, responder, read);
         } else {
-            replica.read(fence, request, responder);
+            readBatcher.add(request.command().key(), read);
         }
     }
 

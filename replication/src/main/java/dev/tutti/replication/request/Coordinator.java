@@ -11,6 +11,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.ReadBatcher;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.List;
@@ -53,6 +54,7 @@ public final class Coordinator {
     long inFlightBytes;
 
     private final RequestSettings settings;
+    private final ReadCoalescer coalescer;
     private final AdmissionQueue<WriteAcknowledgement> largeWrites;
     private final AdmissionQueue<PartitionPage> listings;
 
@@ -69,6 +71,9 @@ public final class Coordinator {
         this.settings = settings;
         timeoutNanos = settings.timeout().toNanos();
         routes = new RouteTable(shard, shardCount);
+        coalescer = new ReadCoalescer(
+                new ReadBatcher(shard.loop(), shard.storage()::prefetch),
+                (command, consistency, callback) -> startRead(command, null, consistency, callback));
         prober = new PeerProber(shard, timeoutNanos);
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
@@ -111,6 +116,18 @@ public final class Coordinator {
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         counters.readCount++;
+        if (listing == null) {
+            coalescer.add(command, consistency, callback);
+        } else {
+            startRead(command, listing, consistency, callback);
+        }
+    }
+
+    private void startRead(
+            ReadCommand command,
+            @Nullable ListingScope listing,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback) {
         if (admit(callback)) {
             new ReadRequest(this, command, listing, consistency, callback).start();
         }

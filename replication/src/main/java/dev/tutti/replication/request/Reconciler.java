@@ -32,7 +32,10 @@ final class Reconciler {
         if (merged.boundary() != null) {
             boundary = merged.boundary();
         }
-        ReadCommand coveredCommand = boundary == null ? command : command.stopAt(boundary, Integer.MAX_VALUE);
+        if (boundary == null) {
+            return new Merge(merged, command, merged.rows());
+        }
+        ReadCommand coveredCommand = command.stopAt(boundary, Integer.MAX_VALUE);
         return new Merge(
                 new ReadResult(merged.rows(), boundary),
                 coveredCommand,

@@ -17,6 +17,7 @@ class RecentWritesTest {
     private static final PartitionKey KEY = PartitionKey.of(1, Bytes.EMPTY);
     private static final PartitionKey OTHER_TABLE_KEY = PartitionKey.of(2, Bytes.EMPTY);
     private static final ReadCommand COMMAND = new ReadCommand(KEY, List.of(RowSlice.ALL), false, 10, 0);
+    private static final Mutation.Times TIMES = new Mutation(KEY, createRows(20, 20)).computeTimes();
     private static final int MANY_WRITES = 10_000;
 
     private final RecentWrites writes = new RecentWrites();
@@ -29,7 +30,7 @@ class RecentWritesTest {
 
     @Test
     void confirmsOverwrittenAtomOnlyAfterItsWriteIsDurable() {
-        writes.recordAdmission(KEY);
+        writes.recordAdmission(KEY, TIMES);
         assertThat(writes.mayHavePendingWrite(KEY)).isTrue();
         assertThat(writes.hasApplied(createRows(20), COMMAND, createAnswer(30))).isFalse();
 
@@ -54,15 +55,16 @@ class RecentWritesTest {
 
     @Test
     void reportsPendingWriteThatLaterOnesDisplaced() {
-        writes.recordAdmission(KEY);
+        writes.recordAdmission(KEY, TIMES);
         for (int i = 0; i < MANY_WRITES; i++) {
-            writes.recordAdmission(PartitionKey.of(1, new byte[] {1}));
+            writes.recordAdmission(PartitionKey.of(1, new byte[] {1}), TIMES);
         }
         assertThat(writes.mayHavePendingWrite(KEY)).isTrue();
     }
 
     private void applyWrite(PartitionKey key, long timestamp) {
-        writes.recordAdmission(key);
-        writes.recordCompletion(new Mutation(key, createRows(timestamp)));
+        var write = new Mutation(key, createRows(timestamp));
+        writes.recordAdmission(key, write.computeTimes());
+        writes.recordCompletion(write);
     }
 }

@@ -2,6 +2,7 @@ package dev.tutti.storage.engine;
 
 import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.EventLoop;
@@ -193,6 +194,11 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public SortedMap<String, byte[]> listState(String prefix) {
         return new TreeMap<>(writes.getState().subMap(prefix, prefix + Character.MAX_VALUE));
+    }
+
+    @Override
+    public void prefetch(List<PartitionKey> keys) {
+        reads.getCache().prefetchRows(keys);
     }
 
     @Override

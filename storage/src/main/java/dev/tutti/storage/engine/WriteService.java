@@ -1,6 +1,7 @@
 package dev.tutti.storage.engine;
 
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.StorageSettings;
@@ -17,6 +18,7 @@ import dev.tutti.storage.read.PartitionCache;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.MergedPartitions;
 import dev.tutti.storage.task.StorageTasks;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
@@ -100,11 +102,14 @@ final class WriteService implements WriteAheadLog.Applier {
     /** Applying a write is a chain of cache misses. A short loop of independent loads lets the CPU overlap them. */
     @Override
     public void prefetch(List<LogRecord> records) {
+        var keys = new ArrayList<PartitionKey>(records.size());
         for (int index = 0; index < records.size(); index++) {
             if (records.get(index) instanceof LogRecord.Write(Mutation mutation)) {
-                prefetchSink += cache.prefetch(mutation.key()) + memtable.prefetch(mutation.key());
+                keys.add(mutation.key());
             }
         }
+        cache.prefetchRows(keys);
+        prefetchSink += memtable.prefetch(keys);
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.PartitionIterator;
 import dev.tutti.storage.rows.RowChunks;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -106,10 +107,19 @@ public final class Memtable {
         return minTimestampsByTable.get(tableId);
     }
 
-    /** Loads what {@link #apply} will probably need into the CPU's cache, and returns a value that depends on it. */
-    public long prefetch(PartitionKey key) {
-        PartitionTable table = getTable(Tokens.getRange(key.token(), tablesByRange.length()));
-        return table == null ? 0 : table.touchHomeSlot(key);
+    /** Loads what {@link #apply} will probably need into the processor's cache, and returns a value that depends on it. */
+    public long prefetch(List<PartitionKey> keys) {
+        var tables = new PartitionTable[keys.size()];
+        long sum = 0;
+        for (int index = 0; index < tables.length; index++) {
+            tables[index] =
+                    tablesByRange.getPlain(Tokens.getRange(keys.get(index).token(), tablesByRange.length()));
+            sum += tables[index] == null ? 0 : tables[index].touchArrays();
+        }
+        for (int index = 0; index < tables.length; index++) {
+            sum += tables[index] == null ? 0 : tables[index].touchHomeSlot(keys.get(index));
+        }
+        return sum;
     }
 
     /** Returns the partition as it is now, unaffected by later writes; null if it has no rows here. */

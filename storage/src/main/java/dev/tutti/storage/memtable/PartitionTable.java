@@ -51,6 +51,10 @@ final class PartitionTable {
         }
     }
 
+    int touchArrays() {
+        return slotWords.length + partitions.length();
+    }
+
     long touchHomeSlot(PartitionKey key) {
         int slot = (int) computeTag(key) & (partitions.length() - 1);
         return slotWords[2 * slot] + (partitions.getPlain(slot) instanceof byte[] inline ? inline.length : 0);

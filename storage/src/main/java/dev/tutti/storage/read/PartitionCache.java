@@ -8,6 +8,7 @@ import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public final class PartitionCache {
 
     private static final int HAND_RUN_MULTIPLIER = 0x9E3779B9;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** Beyond this, the processor's own prefetcher has recognized a sequential read. */
+    private static final int MAX_PREFETCHED_BYTES = 1024;
+
     /** Per slot, a hash whose low bits are replaced by the use count. */
     private final int[] tags;
 
@@ -62,6 +68,9 @@ public final class PartitionCache {
     private long sizeBytes;
     private int entryCount;
     private int handStepCount;
+
+    /** Never read. It keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    int prefetchSink;
 
     PartitionCache(long capacityBytes, long summaryCapacityBytes, int maxPartitionBytes, int rangeCount) {
         summaries = new DeletionSummaryCache(summaryCapacityBytes);
@@ -126,11 +135,40 @@ public final class PartitionCache {
         evictExcess();
     }
 
-    /** Loads what {@link #apply} will probably need into the CPU's cache, and returns a value that depends on it. */
-    public int prefetch(PartitionKey key) {
-        int slot = getHomeSlot(computeTag(key));
-        byte[] entry = entries[slot];
-        return tags[slot] + (entry == null ? 0 : entry.length);
+    /**
+     * Loads the partitions' entries into the processor's cache. Java has no prefetch instruction, but the processor
+     * overlaps independent loads of a short loop. Each pass loads what the addresses of the next depend on.
+     */
+    public void prefetchRows(List<PartitionKey> keys) {
+        int sum = 0;
+        for (int index = 0; index < keys.size(); index++) {
+            int slot = getHomeSlot(computeTag(keys.get(index)));
+            sum += tags[slot] + (entries[slot] == null ? 0 : 1);
+        }
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] entry = peekEntry(keys.get(index));
+            sum += entry.length;
+        }
+        for (int index = 0; index < keys.size(); index++) {
+            byte[] entry = peekEntry(keys.get(index));
+            for (int offset = Math.min(entry.length, MAX_PREFETCHED_BYTES) - 1;
+                    offset >= 0;
+                    offset -= CACHE_LINE_BYTES) {
+                sum += entry[offset];
+            }
+        }
+        prefetchSink += sum;
+    }
+
+    /** Returns the first entry with key's tag, without loading it; an empty array if there is none. */
+    private byte[] peekEntry(PartitionKey key) {
+        int tag = computeTag(key);
+        for (int slot = getHomeSlot(tag); ; slot = (slot + 1) & mask) {
+            byte[] entry = entries[slot];
+            if (entry == null || (tags[slot] & ~USE_COUNT_MASK) == tag) {
+                return entry == null ? Bytes.EMPTY : entry;
+            }
+        }
     }
 
     /** Merges a write that has just become visible. */
