@@ -122,11 +122,6 @@ public final class ClusterMember implements ClusterService {
             if (!isMember(getMetadata())) {
                 throw Bootstrap.createExclusion(getMetadata());
             }
-            LOGGER.info(
-                    "{} as node {} at epoch {}",
-                    startKind,
-                    localNode.id(),
-                    getMetadata().getEpoch());
             return this;
         });
     }

@@ -12,6 +12,7 @@ import dev.tutti.server.internode.InternodeNetwork;
 import dev.tutti.server.monitoring.RequestMonitor;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.security.PasswordAuthenticator;
 import dev.tutti.server.security.Tls;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class NodeStack implements AutoCloseable {
     private final Configuration configuration;
     private final Tls tls;
     private final PasswordAuthenticator authenticator;
+    private final ProcessorAffinity affinity;
     private final NodeThreads threads;
     private final InternodeNetwork network;
 
@@ -45,11 +47,19 @@ public final class NodeStack implements AutoCloseable {
         this.configuration = configuration;
         tls = new Tls(configuration.security());
         authenticator = new PasswordAuthenticator(configuration.security().credentialsDirectory());
-        threads = new NodeThreads(threadNamePrefix, configuration.node().getEffectiveShardCount(), failure -> {
+        int shardCount = configuration.node().getEffectiveShardCount();
+        affinity = configuration.node().dedicatedProcessors()
+                ? ProcessorAffinity.reserveForLoops(shardCount)
+                : ProcessorAffinity.NONE;
+        threads = new NodeThreads(threadNamePrefix, shardCount, affinity, failure -> {
             loopFailure.completeExceptionally(failure);
             failureListener.accept(failure);
         });
         network = new InternodeNetwork(configuration.node().listenAddress(), configuration.internode(), tls, threads);
+    }
+
+    ProcessorAffinity getAffinity() {
+        return affinity;
     }
 
     Tls getTls() {

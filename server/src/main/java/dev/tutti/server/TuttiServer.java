@@ -25,6 +25,7 @@ import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
 import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -224,6 +225,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     /** Returns when the node is to stop. */
     private void serve(Services services) throws IOException {
         var cluster = services.dataNode().getCluster();
+        LOGGER.info(
+                "{} as node {} at epoch {}",
+                cluster.getStartKind(),
+                cluster.getLocalNodeId(),
+                cluster.getMetadata().getEpoch());
         var monitor = new NodeMonitor(stack.getControlLoop(), services.dataNode(), services.requestMonitor(), this);
         monitor.start();
         var heapTuner = new HeapTuner(configuration.node().shards());
@@ -237,13 +243,16 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             }
         });
         // Catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
-        if (stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && WarmUp.isEnabled(configuration)) {
-            warmUp(monitor, cluster);
-        }
+        boolean mayWarmUp =
+                stopSignal.awaitCompletion(services.dataNode().waitUntilReadable()) && WarmUp.isEnabled(configuration);
+        boolean isWarm = mayWarmUp && warmUp(monitor, cluster);
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(CLOCK_CHECK_TIMEOUT, cluster::isClockTrusted);
-        ThreadPriorities.demoteJvmWorkers();
+        ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
         openClientPort(services);
+        if (mayWarmUp && !isWarm && stack.getAffinity().isActive() && state == NodeState.SERVING) {
+            var _ = WarmUp.rehearseOutage(configuration, getScratchDirectory(), stopSignal::isRaised);
+        }
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             heapTuner.tuneHeap();
             stack.getTls().reloadCertificates();
@@ -252,17 +261,24 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    private void warmUp(NodeMonitor monitor, ClusterService cluster) {
+    /** Returns whether the load called for a warm-up. */
+    private boolean warmUp(NodeMonitor monitor, ClusterService cluster) {
         NodeInfo localNode = cluster.getMetadata().getNode(cluster.getLocalNodeId());
         CompletableFuture<Long> requestRate = monitor.estimateRequestRate();
-        if (stopSignal.awaitCompletion(requestRate)) {
-            var _ = WarmUp.run(
-                    configuration,
-                    requestRate.join(),
-                    localNode != null && localNode.state() == ADMITTED,
-                    dataDirectory.getPath().resolve("warm-up"),
-                    () -> stopSignal.isRaised() || state != NodeState.STARTING);
+        if (!stopSignal.awaitCompletion(requestRate)) {
+            return false;
         }
+        long requestCount = WarmUp.run(
+                configuration,
+                requestRate.join(),
+                localNode != null && localNode.state() == ADMITTED,
+                getScratchDirectory(),
+                () -> stopSignal.isRaised() || state != NodeState.STARTING);
+        return requestCount > 0;
+    }
+
+    private Path getScratchDirectory() {
+        return dataDirectory.getPath().resolve("warm-up");
     }
 
     private synchronized void openClientPort(Services services) throws IOException {

@@ -169,6 +169,16 @@ class TuttiServerTest {
         assertThat(scratchDirectory).doesNotExist();
     }
 
+    @Test
+    void rehearsesAnOutageAndLeavesNoFiles() {
+        Configuration longTimeout = configuration.withOverrides(Map.of("warm_up_timeout", "180s"));
+        Path scratchDirectory = directory.resolve("scratch");
+
+        assertThat(WarmUp.rehearseOutage(longTimeout, scratchDirectory, () -> false))
+                .isPositive();
+        assertThat(scratchDirectory).doesNotExist();
+    }
+
     private TuttiServer startServer() throws IOException {
         TuttiServer server = TuttiServer.start(configuration);
         server.awaitReady();

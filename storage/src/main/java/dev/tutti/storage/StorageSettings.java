@@ -55,7 +55,7 @@ public record StorageSettings(
                 8 * MIB,
                 128 * MIB,
                 (int) Math.clamp(memtableBytes / 2, 5 * MIB, 32 * MIB),
-                TimeUnit.MICROSECONDS.toNanos(800),
+                TimeUnit.MICROSECONDS.toNanos(400),
                 256 * MIB,
                 TimeUnit.SECONDS.toNanos(1));
     }
@@ -71,7 +71,7 @@ public record StorageSettings(
                 32 * KIB,
                 128 * KIB,
                 64 * KIB,
-                TimeUnit.MICROSECONDS.toNanos(800),
+                TimeUnit.MICROSECONDS.toNanos(400),
                 0,
                 TimeUnit.MILLISECONDS.toNanos(500));
     }

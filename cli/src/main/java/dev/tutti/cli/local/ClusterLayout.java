@@ -55,6 +55,10 @@ public record ClusterLayout(
         return "rack" + ((nodeNumber - 1) % rackCount + 1);
     }
 
+    boolean hasDedicatedProcessors() {
+        return cpuLists.stream().distinct().count() >= nodeCount;
+    }
+
     String getSeeds() {
         return IntStream.rangeClosed(1, Math.min(nodeCount, MAX_SEED_COUNT))
                 .mapToObj(this::getAddress)

@@ -82,6 +82,9 @@ public final class LocalNode {
                 "--seeds=" + launcher.layout().getSeeds(),
                 "--rack=" + getRack(),
                 "--data-directory=" + getDataDirectory()));
+        if (!launcher.layout().hasDedicatedProcessors()) {
+            arguments.add("--set=dedicated_processors=false");
+        }
         settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
         arguments.addAll(List.of(options));
         pidFile.writeProcess(

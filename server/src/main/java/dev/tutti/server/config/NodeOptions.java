@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param replaceAddress the same for the identity last seen at another address
  * @param insecure whether the node may listen beyond loopback without credentials
  * @param shards the number of event loops that own data; 0 means half the processors. Fixed at the first start
+ * @param dedicatedProcessors whether no other node shares the processors on which this one may run
  * @param warmUpTimeoutNanos the longest time that a restarted node spends on compiling its code; 0 skips that
  */
 public record NodeOptions(
@@ -27,9 +28,10 @@ public record NodeOptions(
         @Nullable String replaceAddress,
         boolean insecure,
         int shards,
+        boolean dedicatedProcessors,
         long warmUpTimeoutNanos) {
     public static final NodeOptions DEFAULTS = new NodeOptions(
-            "127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, null, false, 0, 25_000_000_000L);
+            "127.0.0.1", List.of(), "rack1", Path.of("tutti-data"), false, null, false, 0, true, 25_000_000_000L);
 
     private static final int MAX_SHARDS = 256;
 

@@ -12,6 +12,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.BitSet;
 
 /** The Linux system calls that the JDK does not expose. Call them only if {@link #IS_AVAILABLE}. Thread-safe. */
 final class Linux {
@@ -20,6 +21,11 @@ final class Linux {
 
     /** Bounds the time that a read takes on an event loop. */
     static final int MAX_CACHED_READ_BYTES = 256 << 10;
+
+    static final int CURRENT_THREAD = 0;
+
+    /** The size of cpu_set_t. */
+    private static final int AFFINITY_MASK_BYTES = 128;
 
     private static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int POSIX_FADV_RANDOM = 1;
@@ -44,6 +50,8 @@ final class Linux {
         static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
         static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+        static final MethodHandle GET_AFFINITY = link("sched_getaffinity", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+        static final MethodHandle SET_AFFINITY = link("sched_setaffinity", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
         static final MethodHandle PREADV2 =
                 link("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
 
@@ -71,6 +79,27 @@ final class Linux {
     }
 
     private Linux() {}
+
+    /** Returns the processors on which the current thread may run; none on failure. */
+    static BitSet getAffinity() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(AFFINITY_MASK_BYTES, Long.BYTES);
+            var _ = (int) Functions.GET_AFFINITY.invokeExact(CURRENT_THREAD, mask.byteSize(), mask);
+            return BitSet.valueOf(mask.toArray(JAVA_LONG));
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_getaffinity", e);
+        }
+    }
+
+    /** A refusal, as after the process has been moved to other processors, leaves the affinity unchanged. */
+    static void setAffinity(int threadId, BitSet processors) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocateFrom(JAVA_LONG, processors.toLongArray());
+            var _ = (int) Functions.SET_AFFINITY.invokeExact(threadId, mask.byteSize(), mask);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call sched_setaffinity", e);
+        }
+    }
 
     /** Returns a read-only descriptor without readahead, or a negative value on failure. */
     static int openForPointReads(Path file) {

@@ -22,12 +22,15 @@ public final class NodeThreads implements AutoCloseable {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private final List<ExecutorService> pools = new ArrayList<>();
+    private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
     private final List<NettyEventLoop> shardLoops;
     private final List<NettyEventLoop> allLoops = new ArrayList<>();
 
     /** @param failureListener told of an exception that stopped a loop; it must close these threads from elsewhere */
-    public NodeThreads(String namePrefix, int shardCount, Consumer<Throwable> failureListener) {
+    public NodeThreads(
+            String namePrefix, int shardCount, ProcessorAffinity affinity, Consumer<Throwable> failureListener) {
+        this.affinity = affinity;
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
         Executor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
@@ -63,10 +66,11 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /** Returns a factory of daemon threads. A low-priority thread yields the CPU to the event loops. */
-    private static ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
+    private ThreadFactory createThreadFactory(String namePrefix, boolean isLowPriority) {
         ThreadFactory factory = Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
         return task -> factory.newThread(() -> {
             ThreadPriorities.setCurrentThreadPriority(isLowPriority);
+            affinity.restrictWorker(Linux.CURRENT_THREAD);
             task.run();
         });
     }

@@ -34,8 +34,6 @@ public final class ThreadPriorities {
     private static final List<String> JVM_WORKER_PREFIXES =
             List.of("C2 Compiler", "ZWorker", "ZDriver", "Shenandoah GC");
 
-    private static final int CURRENT_THREAD = 0;
-
     // The layout of struct sched_attr.
     private static final int ATTRIBUTES_BYTES = 48;
     private static final int POLICY_OFFSET = 4;
@@ -74,18 +72,20 @@ public final class ThreadPriorities {
     private ThreadPriorities() {}
 
     static void setCurrentThreadPriority(boolean isBackground) {
-        setPriority(CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
+        setPriority(Linux.CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
     }
 
     /** Moves the optimizing compiler and the concurrent collector to the background. Threads that they start inherit that. */
-    public static void demoteJvmWorkers() {
+    public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         if (!Linux.IS_AVAILABLE) {
             return;
         }
         try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
             for (Path thread : threads.toList()) {
                 if (JVM_WORKER_PREFIXES.stream().anyMatch(Files.readString(thread.resolve("comm"))::startsWith)) {
-                    setPriority(Integer.parseInt(thread.getFileName().toString()), Priority.BACKGROUND);
+                    int threadId = Integer.parseInt(thread.getFileName().toString());
+                    setPriority(threadId, Priority.BACKGROUND);
+                    affinity.restrictWorker(threadId);
                 }
             }
         } catch (IOException e) {

@@ -41,6 +41,7 @@ final class ScratchCluster implements AutoCloseable {
     /** Small enough that flushes, compactions and cache misses occur within seconds. */
     private static final Map<String, String> SETTINGS = Map.of(
             "seeds", ADDRESSES.getFirst(),
+            "dedicated_processors", "false",
             "cluster.range_count", "64",
             "cluster.probe_interval", "300ms",
             "hints.max_size", "1MiB",
@@ -94,6 +95,14 @@ final class ScratchCluster implements AutoCloseable {
     boolean hasCompletedJoin() {
         return services.getLast().dataNode().getCluster().getMetadata().getNodes().stream()
                 .allMatch(node -> node.state() == NodeState.NORMAL);
+    }
+
+    /** Stops the third node without notice to the others, as in a crash, and returns its client. No node may start later. */
+    PipelinedClient failNode() {
+        NodeStack stack = stacks.remove(FOUNDING_NODE_COUNT - 1);
+        stack.closeStorage(services.remove(FOUNDING_NODE_COUNT - 1));
+        stack.close();
+        return clients.getLast();
     }
 
     private Future<NodeStack.Services> launchNode() throws IOException {

@@ -65,7 +65,7 @@ final class SyntheticLoad {
 
     /** Creates the schema and prepares the statements. */
     SyntheticLoad(List<PipelinedClient> clients) throws IOException {
-        this.clients = clients;
+        this.clients = new ArrayList<>(clients);
         for (String definition : SCHEMA) {
             clients.getFirst().execute(definition);
         }
@@ -80,6 +80,10 @@ final class SyntheticLoad {
                 }
             }
         }
+    }
+
+    void removeClient(PipelinedClient client) {
+        clients.remove(client);
     }
 
     /** Sends one batch through every client, and returns the number of requests that succeeded. */

@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has the JIT compiler compile the request path before clients arrive, by running a {@link SyntheticLoad} on a {@link
- * ScratchCluster}. See journal/warm-up.md.
+ * ScratchCluster}. One of its nodes then fails, so that a real failure does not load and link that code on the loop.
+ * See journal/warm-up.md.
  */
 public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -39,6 +40,16 @@ public final class WarmUp {
 
     /** Even a light load gains from loaded classes and the first compiler tier. */
     private static final double MIN_TIMEOUT_SHARE = 0.2;
+
+    /** Long enough for the retries of hints and probes. */
+    private static final long OUTAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** What runs on the scratch cluster before its outage. */
+    private interface Exercise {
+        /** Returns the number of requests that succeeded. */
+        long run(ScratchCluster cluster, SyntheticLoad load)
+                throws IOException, InterruptedException, ExecutionException, TimeoutException;
+    }
 
     private WarmUp() {}
 
@@ -74,18 +85,40 @@ public final class WarmUp {
         long loadDeadlineNanos = startNanos + (long) (timeoutNanos * timeoutShare);
         long deadlineNanos = runsJoin ? startNanos + timeoutNanos : loadDeadlineNanos;
         LOGGER.info("Warming up on a scratch cluster before opening the client port");
-        try (var cluster = new ScratchCluster(scratchDirectory, configuration, runsJoin)) {
+        long totalCount = runOnScratchCluster(
+                configuration, scratchDirectory, runsJoin, deadlineNanos, isCancelled, (cluster, load) -> {
+                    long requestCount = 0;
+                    if (runsJoin) {
+                        cluster.addNode(deadlineNanos);
+                        requestCount = runLoadDuringJoin(
+                                cluster, load, () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos));
+                    }
+                    return requestCount
+                            + runUntilCompiled(load, () -> isCancelled.getAsBoolean() || hasPassed(loadDeadlineNanos));
+                });
+        LOGGER.info("Warmed up with {} requests", totalCount);
+        return totalCount;
+    }
+
+    /** For a node that needed no warm-up and serves already. Blocks for a second or two, and returns like {@link #run}. */
+    public static long rehearseOutage(Configuration configuration, Path scratchDirectory, BooleanSupplier isCancelled) {
+        long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
+        return runOnScratchCluster(
+                configuration, scratchDirectory, true, deadlineNanos, isCancelled, (_, load) -> load.runBatches());
+    }
+
+    private static long runOnScratchCluster(
+            Configuration configuration,
+            Path directory,
+            boolean isLowPriority,
+            long deadlineNanos,
+            BooleanSupplier isCancelled,
+            Exercise exercise) {
+        try (var cluster = new ScratchCluster(directory, configuration, isLowPriority)) {
             var load = new SyntheticLoad(cluster.start(deadlineNanos));
-            long setupMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-            long requestCount = 0;
-            if (runsJoin) {
-                cluster.addNode(deadlineNanos);
-                requestCount =
-                        runLoadDuringJoin(cluster, load, () -> isCancelled.getAsBoolean() || hasPassed(deadlineNanos));
-            }
-            requestCount += runLoad(load, () -> isCancelled.getAsBoolean() || hasPassed(loadDeadlineNanos));
-            LOGGER.info("Warmed up with {} requests, after {} ms of setup", requestCount, setupMillis);
-            return requestCount;
+            long requestCount = exercise.run(cluster, load);
+            load.removeClient(cluster.failNode());
+            return requestCount + runLoad(load, OUTAGE_NANOS, isCancelled);
         } catch (IOException | GeneralSecurityException | ExecutionException | TimeoutException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first requests will be slow: {}", e.toString());
         } catch (InterruptedException _) {
@@ -107,19 +140,25 @@ public final class WarmUp {
         return requestCount;
     }
 
-    private static long runLoad(SyntheticLoad load, BooleanSupplier isOver) throws IOException {
+    private static long runUntilCompiled(SyntheticLoad load, BooleanSupplier isOver) throws IOException {
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
         long requestCount = 0;
         while (compiler != null && !isOver.getAsBoolean()) {
             long previousCompilationMillis = compiler.getTotalCompilationTime();
-            long checkNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(CHECK_PERIOD_MILLIS);
-            while (!hasPassed(checkNanos) && !isOver.getAsBoolean()) {
-                requestCount += load.runBatches();
-            }
+            requestCount += runLoad(load, TimeUnit.MILLISECONDS.toNanos(CHECK_PERIOD_MILLIS), isOver);
             if (requestCount >= MIN_REQUEST_COUNT
                     && compiler.getTotalCompilationTime() - previousCompilationMillis < MAX_IDLE_COMPILATION_MILLIS) {
                 break;
             }
+        }
+        return requestCount;
+    }
+
+    private static long runLoad(SyntheticLoad load, long durationNanos, BooleanSupplier isOver) throws IOException {
+        long endNanos = System.nanoTime() + durationNanos;
+        long requestCount = 0;
+        while (!hasPassed(endNanos) && !isOver.getAsBoolean()) {
+            requestCount += load.runBatches();
         }
         return requestCount;
     }

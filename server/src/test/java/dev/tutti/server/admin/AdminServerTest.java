@@ -14,6 +14,7 @@ import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.config.AdminSettings;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.security.ClusterCredentials;
 import dev.tutti.server.security.NodeCredentials.Account;
 import dev.tutti.server.security.PasswordAuthenticator;
@@ -38,7 +39,7 @@ class AdminServerTest {
     private final AtomicInteger flushCount = new AtomicInteger();
 
     @AutoClose
-    private final NodeThreads threads = new NodeThreads("test", 1, Throwable::printStackTrace);
+    private final NodeThreads threads = new NodeThreads("test", 1, ProcessorAffinity.NONE, Throwable::printStackTrace);
 
     @TempDir
     private Path directory;

@@ -18,6 +18,7 @@ import dev.tutti.server.config.AdminSettings;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.monitoring.StatusSummarizer;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.security.PasswordAuthenticator;
 import dev.tutti.server.security.Tls;
 import java.io.File;
@@ -47,7 +48,7 @@ class StatusPageTest {
     private final int port = TestNetwork.findFreePort();
 
     @AutoClose
-    private final NodeThreads threads = new NodeThreads("test", 1, Throwable::printStackTrace);
+    private final NodeThreads threads = new NodeThreads("test", 1, ProcessorAffinity.NONE, Throwable::printStackTrace);
 
     @AutoClose("quit")
     private ChromeDriver browser;

@@ -8,6 +8,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.simulation.ImmediateBackgroundScheduler;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.ScanRequest;
@@ -52,7 +53,7 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
         var settings = StorageSettings.createDefault(RANGE_COUNT, Long.parseLong(arguments[1]) << 20);
         var rows = new ZoltRows(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
         long operationCount = Long.parseLong(arguments[4]);
-        try (var threads = new NodeThreads("benchmark", 1, Throwable::printStackTrace)) {
+        try (var threads = new NodeThreads("benchmark", 1, ProcessorAffinity.NONE, Throwable::printStackTrace)) {
             EventLoop loop = threads.getShardLoops().getFirst();
             var scheduler = new ImmediateBackgroundScheduler(loop);
             Supplier<CompletableFuture<StorageEngine>> open =

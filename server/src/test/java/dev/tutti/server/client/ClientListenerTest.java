@@ -12,6 +12,7 @@ import dev.tutti.server.TestNetwork;
 import dev.tutti.server.config.ClientSettings;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.Tls;
 import java.io.IOException;
@@ -29,7 +30,7 @@ class ClientListenerTest {
     private static final int MAX_CONNECTIONS = 4;
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-    private final NodeThreads threads = new NodeThreads("test", 2, failure::complete);
+    private final NodeThreads threads = new NodeThreads("test", 2, ProcessorAffinity.NONE, failure::complete);
     private final EchoService service = new EchoService();
     private final List<Socket> sockets = new CopyOnWriteArrayList<>();
     private ClientListener listener;

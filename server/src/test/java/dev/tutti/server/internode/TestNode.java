@@ -8,6 +8,7 @@ import dev.tutti.server.config.InternodeSettings;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.server.security.Tls;
 import java.io.IOException;
 import java.util.Queue;
@@ -25,7 +26,7 @@ final class TestNode implements AutoCloseable {
     final Queue<Endpoint> disconnects = new ConcurrentLinkedQueue<>();
     final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     final InternodeNetwork network;
-    private final NodeThreads threads = new NodeThreads("test", SHARD_COUNT, failure::complete);
+    private final NodeThreads threads = new NodeThreads("test", SHARD_COUNT, ProcessorAffinity.NONE, failure::complete);
 
     TestNode(String address, InternodeSettings settings, SecuritySettings security) throws IOException {
         network = new InternodeNetwork(address, settings, new Tls(security), threads);

@@ -16,7 +16,7 @@ class NettyEventLoopTest {
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
 
     @AutoClose
-    private final NodeThreads threads = new NodeThreads("test", 1, failure::complete);
+    private final NodeThreads threads = new NodeThreads("test", 1, ProcessorAffinity.NONE, failure::complete);
 
     private final NettyEventLoop loop = threads.getShardLoops().getFirst();
 

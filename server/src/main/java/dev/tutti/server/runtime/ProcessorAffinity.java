@@ -1,0 +1,45 @@
+package dev.tutti.server.runtime;
+
+import java.util.BitSet;
+
+/**
+ * Keeps threads off the processors that the shards' loops need. Left alone, Linux runs a thread that a loop wakes on the
+ * loop's own processor, and the loop then waits or migrates and loses its caches; see journal/affinity.md. Thread-safe.
+ */
+public final class ProcessorAffinity {
+    public static final ProcessorAffinity NONE = new ProcessorAffinity(new BitSet());
+
+    private final BitSet workerProcessors;
+
+    private ProcessorAffinity(BitSet workerProcessors) {
+        this.workerProcessors = workerProcessors;
+    }
+
+    /** Restricts nothing under a CPU quota, whose processors are shared, or if the loops need over half of them. */
+    public static ProcessorAffinity reserveForLoops(int loopCount) {
+        BitSet processors = Linux.IS_AVAILABLE ? Linux.getAffinity() : new BitSet();
+        return processors.cardinality() == Runtime.getRuntime().availableProcessors()
+                ? reserveForLoops(loopCount, processors)
+                : NONE;
+    }
+
+    static ProcessorAffinity reserveForLoops(int loopCount, BitSet processors) {
+        if (processors.cardinality() < 2 * loopCount) {
+            return NONE;
+        }
+        var workerProcessors = new BitSet();
+        processors.stream().skip(loopCount).forEach(workerProcessors::set);
+        return new ProcessorAffinity(workerProcessors);
+    }
+
+    public boolean isActive() {
+        return !workerProcessors.isEmpty();
+    }
+
+    /** @param threadId the kernel's, or {@link Linux#CURRENT_THREAD} */
+    void restrictWorker(int threadId) {
+        if (isActive()) {
+            Linux.setAffinity(threadId, workerProcessors);
+        }
+    }
+}
