@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param membership its state in the cluster metadata, such as NORMAL or LEAVING
  * @param isUp whether the reporting node's failure detector considers it alive
- * @param ownership the share of ranges that it replicates, from 0 to 1, averaged over keyspaces
+ * @param ownership the share of ranges that it replicates, from 0 to 1, in the keyspace where that is largest
  * @param report null if the member did not answer in time
  */
 public record MemberStatus(
