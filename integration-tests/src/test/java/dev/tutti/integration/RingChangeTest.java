@@ -12,8 +12,15 @@ import org.junit.jupiter.api.Test;
 class RingChangeTest {
     private static final int[] ADDED_NODES = IntStream.rangeClosed(7, 12).toArray();
 
-    /** Joining nodes warm up as in production. Six of them may share two processors for that, so it may take long. */
-    private static final Map<String, String> SETTINGS = Map.of("warm_up_timeout", "90s");
+    private static final int MIN_COLD_JOIN_PROCESSOR_COUNT = 8;
+
+    /**
+     * Nodes join without a warm-up, which is the harder case, if the machine can compile six JVMs under load. Otherwise
+     * they finish the warm-up first, which takes longer than the default timeout if they share two processors.
+     */
+    private static final Map<String, String> SETTINGS = Map.of(
+            "warm_up_timeout",
+            Runtime.getRuntime().availableProcessors() >= MIN_COLD_JOIN_PROCESSOR_COUNT ? "0s" : "90s");
 
     @Test
     void growsReplacesAndShrinksUnderLoadWithKillsDuringMoves() throws Exception {
