@@ -83,3 +83,42 @@ Reading the Java driver for that failure showed real gaps in the announcement:
 
 A status event for that peer would replace the deferred removal, so for 30 s it is followed by the same two events. An `UP` at the
 end of that time restores the peer if the driver's read timed out or overtook the removal.
+
+## A ring change on two processors
+
+`RingChangeTest` grows 6 nodes to 12 under 200 operations/s, kills two of them as the move begins, and allows no timeout.
+On two processors it failed with 200 to 900 client errors. All runs below shared a host with a load average of 45 to 85
+on 32 processors, so equal runs differ by a factor of several, and only the last step is clearly above that noise.
+
+A profile of all nodes was flat: shard loops 37%, control loops 28%, C1 17%, start-up 9%. The steady state takes one of
+the two processors. Logging every failed request, every stall of a loop and every epoch was more telling. Nearly all
+errors fell into the 6 s after the joiners got their ranges. Half the ranges then get two new replicas, so requests wait
+for joiners that have never replayed a ring change, run a round or answered a request. Each of those steps took 50 to
+150 ms of CPU time in the interpreter, and a thread got 7 to 15% of a processor.
+
+| Change, each on top of those before | Client errors per run |
+|---|---|
+| None | 207, 617, 911 |
+| The proposer sends the planned ring, which all 12 nodes had planned for 0.4 s each | 109; 39, 174 and 128 with other JVM options |
+| C1 keeps its priority. At nice 12 it starved, and the loops stayed in the interpreter | 63, 27, 119, 14 |
+| One acceptor proposes the activation, which had taken five epochs; fills are reported once a second; the retry below | 66, 29, 8, 65 |
+| A joiner runs the ordinary warm-up first, at a low priority | 8, 0, 0 |
+| That warm-up includes a join | 0, 0, 0 |
+
+| Rejected | Outcome |
+|---|---|
+| No bytecode verification, less inlining, other compile thresholds, huge pages | Within the noise |
+| An AOT cache trained on a joiner of this test | Halved the start, but 0, 3 and 52 errors. It also needs jars and a training run in every build |
+| Move at most one replica of a range at a time | Not built: with a node killed, a quorum needs the new replica all the same |
+
+The test had turned the warm-up off, as all integration tests do. It now leaves it on, which only affects the joiners.
+
+One kind of error was no timeout. A few writes failed after 90 ms with "has not caught up", naming an old replica. It had
+admitted the write, lost the range in a cutover during the sync, and refused. With a replica killed, that refusal left no
+quorum. It now answers that its metadata is newer, so the coordinator retries. This could fail the test on any machine; a
+slow sync only widens the window.
+
+## Subnets
+
+A test chose a random subnet whose first three nodes had free ports. Another fork's cluster passes that check while its
+nodes are starting or killed. A JVM now reserves a subnet by listening on its last address. No failure is known to have come from this.
