@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class Activator {
     private static final double CHECK_DELAY_INTERVALS = 0.5;
-    /** How many checks a serving node waits for others that are still starting; a later epoch would redo fills. */
+    /** For how many checks serving nodes wait for the next one that is still starting; a later epoch would redo fills. */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
     /** Each proposer would plan the ring and add an epoch, so an acceptor leaves those with lower ids time to do it. */
@@ -26,6 +26,7 @@ public final class Activator {
     private final Proposer proposer;
     private final StatusBoard board;
     private boolean isChecking;
+    private int servingCount;
     private int deferralCount;
 
     /** The consecutive checks that found nodes to activate. */
@@ -57,7 +58,8 @@ public final class Activator {
 
     private void activateServingNodes() {
         List<Integer> servingIds = findAdmittedIds(NodeStatus.SERVING);
-        deferralCount = servingIds.isEmpty() ? 0 : deferralCount + 1;
+        deferralCount = servingIds.size() == servingCount ? deferralCount + 1 : 0;
+        servingCount = servingIds.size();
         boolean waitsForOthers = !findAdmittedIds(NodeStatus.STARTING).isEmpty() && deferralCount <= MAX_DEFERRAL_COUNT;
         readyCount = servingIds.isEmpty() || waitsForOthers ? 0 : readyCount + 1;
         if (readyCount <= CHECKS_PER_PRECEDING_ACCEPTOR * countPrecedingAcceptors()) {

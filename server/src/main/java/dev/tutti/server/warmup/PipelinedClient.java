@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * compiler's time must go to the server's code. Not thread-safe.
  */
 final class PipelinedClient implements Closeable {
-    private static final int RESPONSE_TIMEOUT_MILLIS = 3_000;
+    /** Above the server's own timeouts, so that only a stopped scratch node reaches it. */
+    private static final int RESPONSE_TIMEOUT_MILLIS = 20_000;
+
     private static final int CONSISTENCY_QUORUM = 4;
     private static final int VALUES_FLAG = 0x01;
     private static final int SKIP_METADATA_FLAG = 0x02;

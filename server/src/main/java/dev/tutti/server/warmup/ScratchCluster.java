@@ -43,7 +43,6 @@ final class ScratchCluster implements AutoCloseable {
             "seeds", ADDRESSES.getFirst(),
             "dedicated_processors", "false",
             "cluster.range_count", "64",
-            "cluster.probe_interval", "300ms",
             "hints.max_size", "1MiB",
             "storage.memtable_size", "1MiB",
             "storage.partition_cache_size", "2MiB",
@@ -132,6 +131,8 @@ final class ScratchCluster implements AutoCloseable {
         var values = new HashMap<>(SETTINGS);
         values.put("listen_address", address);
         values.put("rack", address);
+        // A short interval speeds up the start, but loops that wait for a busy CPU would miss it.
+        values.put("cluster.probe_interval", isLowPriority ? "1s" : "300ms");
         values.put(
                 "shards", Integer.toString(Math.min(2, realConfiguration.node().getEffectiveShardCount())));
         values.put("internode.port", Integer.toString(internodePort));
