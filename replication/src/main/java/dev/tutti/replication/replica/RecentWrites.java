@@ -27,6 +27,10 @@ final class RecentWrites {
     private final long[] maxStamps = new long[CAPACITY];
     private final int[] keyHashes = new int[CAPACITY];
     private final @Nullable Mutation[] durableWrites = new Mutation[CAPACITY];
+
+    /** Spares an eviction from loading its write, which has left the processor's cache. */
+    private final int[] writeSizes = new int[CAPACITY];
+
     private final RowSubtractor subtractor = new RowSubtractor();
     private final RowMerger merger = new RowMerger();
     private final ReadResultBuilder builder = new ReadResultBuilder();
@@ -41,7 +45,8 @@ final class RecentWrites {
     void recordAdmission(PartitionKey key, Mutation.Times times) {
         while (nextSequence - firstKeptSequence >= CAPACITY || keptBytes > MAX_KEPT_BYTES) {
             int index = getIndex(firstKeptSequence++);
-            keptBytes -= getSizeBytes(durableWrites[index]);
+            keptBytes -= writeSizes[index];
+            writeSizes[index] = 0;
             durableWrites[index] = null;
         }
         int keyHash = key.hashCode();
@@ -54,9 +59,11 @@ final class RecentWrites {
 
     /** Completes the oldest pending write. durableWrite is that write, or null if it failed. */
     void recordCompletion(@Nullable Mutation durableWrite) {
-        if (firstPendingSequence >= firstKeptSequence) {
-            durableWrites[getIndex(firstPendingSequence)] = durableWrite;
-            keptBytes += getSizeBytes(durableWrite);
+        if (durableWrite != null && firstPendingSequence >= firstKeptSequence) {
+            int index = getIndex(firstPendingSequence);
+            durableWrites[index] = durableWrite;
+            writeSizes[index] = durableWrite.rows().length + durableWrite.key().bytes().length;
+            keptBytes += writeSizes[index];
         }
         firstPendingSequence++;
     }
@@ -119,10 +126,6 @@ final class RecentWrites {
         byte[] mergedRows = builder.build(command, merger.mergeRowLists(answer.rows(), rows))
                 .rows();
         return answer.boundary() == null && subtractor.subtract(mergedRows, answer.rows()).length == 0;
-    }
-
-    private static int getSizeBytes(@Nullable Mutation write) {
-        return write == null ? 0 : write.rows().length + write.key().bytes().length;
     }
 
     private static int getIndex(long sequence) {
