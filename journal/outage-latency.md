@@ -81,7 +81,24 @@ Full headline runs on commit fb384fe, with 10-second windows, narrowed it down. 
 a second, and every other window passes. The catch-up moves only 17 MB and has a minute for it, so spreading it thinner
 is the second thing to try.
 
-A joining node still skips the warm-up, because it gets ranges, and so traffic, only once it serves. At 40,000
-operations/s its first clients then got 2,600 and 27,000 `Overloaded` errors in two runs. Warming up every node that joins
-a cluster with tables gave no error in one run, but made each join 16 s longer, and would start several scratch clusters at
-once on a small machine. It is not adopted; a joiner should ask its seeds for their load instead.
+A joining node skipped the warm-up, because it gets ranges, and so traffic, only once it serves. At 40,000
+operations/s its first clients then got 2,600 and 27,000 `Overloaded` errors in two runs. A node now asks three serving
+nodes for their request rate instead of measuring its own.
+
+## Tracing the loop
+
+Guesses from percentiles had run out, so a temporary patch recorded each iteration above 2 ms with its processor time and a
+stack, each task above 0.4 ms, and each log write. It showed three separate causes.
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| The first failure links code on the loop | 5 to 10 ms each in the disconnect handler, the first hint, its serializer and the first failed call | Every start now fails a node of the scratch cluster. A class-loading log then showed no class in the 3 s after a kill, against 21 |
+| Workers take the loop's processor | Up to 140 ms a second off the processor | [Affinity](affinity.md) |
+| The loop is nearly full | Long iterations with ordinary stacks, whenever the collector ran, a peer returned or the host slowed | [Cheaper mismatches](read-repair.md#the-confirmations-themselves). The rest is the limit that remains |
+
+The disk was not a cause: 99% of the log's time went to writes of under 0.7 ms. Nor was the speed of the catch-up, which I
+had meant to spread thinner; it already runs at its floor.
+
+The profile of a survivor's loop is flat. At 60,000 operations/s, sending is 29% of it, cache misses of the partition cache
+9%, applying writes 10% and prefetching 6%. Comparing a fingerprint of the whole partition before building a replica's answer
+would save about 3% by arithmetic, and was not built. Neither were full-data reads, since hashing is 1% of the loop.

@@ -39,3 +39,21 @@ and pulled writes that were already waiting in its socket, which slowed it furth
   it if it was acknowledged. The lagging replica pulls only if it still lacks the write when asked a second time.
 
 Together: 7 pulls in 889,556 reads, with a node killed in mid-run. They were not measured apart.
+
+## The confirmations themselves
+
+With a rack down at 130,000 operations/s, the survivors still collapsed for a second at a time. Stacks taken during long
+iterations had over a quarter of their time in merging, subtracting and confirming. The longer an iteration, the more reads
+of a hot partition meet a write in flight, and each cost tens of microseconds, so a short stall fed itself. Commit 6d4a8de:
+
+- Merge and subtraction skip rows with identical bytes instead of comparing their atoms.
+- The history is chained by partition and filtered by stamp. It had been scanned whole, 8,192 entries for a miss.
+- Equal reads of one batch share a request. Joining a request that has *started* would save more, but its answer could
+  predate a write that was acknowledged before the later read arrived.
+- Reads start in batches, after a pass that loads their cache entries. In a loop that alternated both ways in one process,
+  over 600,000 partitions with Zipf keys, a cached read took 876 ns instead of 1,154. Huge pages made that 695 instead of 882
+  under the parallel collector, but ZGC gets none by default.
+
+Together they did **not** raise the saturation of two survivors at 384 requests in flight: 126,000, 146,000 and 159,000
+operations/s against 146,000, 145,000 and 164,000, alternating, the first on a disturbed host. Few reads mismatch at that
+depth. Their purpose is the recovery from a stall, which was not measured apart from the [affinity](affinity.md).
