@@ -24,18 +24,21 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Times one storage engine on real threads and a real disk. Arguments: an empty directory, the engine's memory in MiB,
- * the listener count, the rows per library and the operations per phase.
+ * the listener count, the rows per library and the operations per phase. With the further argument {@code overwrite}, it
+ * measures amplification while uniformly drawn rows are overwritten.
  */
 public final class StorageBenchmark implements ReadCallback, WriteCallback {
     private static final int RANGE_COUNT = 4096;
     private static final int BATCH_SIZE = 64;
     private static final int MAX_PENDING_COUNT = 1024;
     private static final int ROUND_COUNT = 3;
+    private static final int OVERWRITE_ROUND_COUNT = 50;
 
     private final EventLoop loop;
     private final StorageEngine engine;
@@ -51,7 +54,8 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
 
     public static void main(String[] arguments) throws StorageException {
         var settings = StorageSettings.createDefault(RANGE_COUNT, Long.parseLong(arguments[1]) << 20);
-        var rows = new ZoltRows(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]));
+        boolean isOverwriting = arguments.length > 5 && arguments[5].equals("overwrite");
+        var rows = new ZoltRows(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]), isOverwriting);
         long operationCount = Long.parseLong(arguments[4]);
         try (var threads = new NodeThreads("benchmark", 1, ProcessorAffinity.NONE, Throwable::printStackTrace)) {
             EventLoop loop = threads.getShardLoops().getFirst();
@@ -61,6 +65,10 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
             var benchmark =
                     new StorageBenchmark(loop, Futures.callOn(loop, open).join());
             benchmark.runPhase("preload", rows.getRowCount(), rows::createPreloadWrite);
+            if (isOverwriting) {
+                benchmark.measureAmplification(rows, operationCount);
+                return;
+            }
             for (int round = 0; round < ROUND_COUNT; round++) {
                 benchmark.runPhase("point read", operationCount, rows::createPointRead);
                 benchmark.runPhase("slice", operationCount, rows::createSliceRead);
@@ -70,6 +78,33 @@ public final class StorageBenchmark implements ReadCallback, WriteCallback {
             benchmark.runScan();
             benchmark.runCompaction(rows.getRowCount());
         }
+    }
+
+    /** Reads and file sizes are sampled between many short phases, since they depend on when the last merge ran. */
+    private void measureAmplification(ZoltRows rows, long operationCount) {
+        StorageStatistics before = callOnLoop(engine::getStatistics);
+        long startNanos = getProcessCpuNanos();
+        var fileBytes = new LongSummaryStatistics();
+        for (int round = 0; round < OVERWRITE_ROUND_COUNT; round++) {
+            runPhase("overwrite", operationCount, rows::createWrite);
+            runPhase("point read", operationCount, rows::createPointRead);
+            fileBytes.accept(callOnLoop(engine::getStatistics).fileBytes());
+        }
+        long cpuNanos = getProcessCpuNanos() - startNanos;
+        StorageStatistics after = callOnLoop(engine::getStatistics);
+        Futures.callOn(loop, engine::flush).join();
+        Futures.callOn(loop, engine::compact).join();
+        double liveBytes = (double) callOnLoop(engine::getStatistics).fileBytes();
+        long missCount = after.readCount() - before.readCount() - (after.cacheHitCount() - before.cacheHitCount());
+        System.out.printf(
+                "times written %.2f  blocks per cache miss %.2f  space mean %.2f max %.2f  CPU per write and read %.1f us%n",
+                1
+                        + (double) (after.compactedBytes() - before.compactedBytes())
+                                / (after.flushedBytes() - before.flushedBytes()),
+                (double) (after.readBlockCount() - before.readBlockCount()) / missCount,
+                fileBytes.getAverage() / liveBytes,
+                fileBytes.getMax() / liveBytes,
+                cpuNanos / (1000.0 * OVERWRITE_ROUND_COUNT * operationCount));
     }
 
     private <T> T callOnLoop(Supplier<T> supplier) {

@@ -25,12 +25,14 @@ final class ZoltRows {
     private final byte[] value = new byte[24];
     private final int listenerCount;
     private final int[] rowCounts;
+    private final boolean isUniform;
     private final double zipfSpan;
     private long time = 1_800_000_000_000_000L;
     private long preloadedRowCount;
 
     /** @param libraryRowCount the rows of each partition of likes and playlist */
-    ZoltRows(int listenerCount, int libraryRowCount) {
+    ZoltRows(int listenerCount, int libraryRowCount, boolean isUniform) {
+        this.isUniform = isUniform;
         this.listenerCount = listenerCount;
         rowCounts = new int[] {5, libraryRowCount, libraryRowCount};
         zipfSpan = Math.pow(listenerCount + 1, 1 - ZIPF_EXPONENT) - 1;
@@ -71,6 +73,9 @@ final class ZoltRows {
 
     /** Inverts the continuous approximation of the Zipf distribution. */
     private int drawListener() {
+        if (isUniform) {
+            return random.nextInt(listenerCount);
+        }
         return (int) Math.pow(1 + random.nextDouble() * zipfSpan, 1 / (1 - ZIPF_EXPONENT)) - 1;
     }
 
