@@ -7,11 +7,11 @@ import java.util.function.ToLongFunction;
 
 /** Chooses files to merge by size alone. The file count stays logarithmic in the data size. */
 final class SizeTiers {
-    private static final int MIN_INPUT_COUNT = 2;
+    private static final int MIN_INPUT_COUNT = 4;
     private static final int MAX_INPUT_COUNT = 32;
 
     /** A file joins a merge if it is at most this many times as large as the smaller inputs together. */
-    private static final double MAX_SIZE_RATIO = 2.5;
+    private static final double MAX_SIZE_RATIO = 1.25;
 
     private SizeTiers() {}
 
