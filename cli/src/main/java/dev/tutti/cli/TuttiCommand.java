@@ -65,7 +65,9 @@ public final class TuttiCommand {
         System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    /** Has only the subcommand that {@code arguments} name, if any, because reflecting on all is a third of a short run. */
+    /**
+     * Has only the subcommand that {@code arguments} name, if any, because reflecting on all is a third of a short run.
+     */
     public static CommandLine createCommandLine(String... arguments) {
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 
-/** Runs steps one after another under the zolt workload, whose every answer is checked, and then reads all data back. */
+/**
+ * Runs steps one after another under the zolt workload, whose every answer is checked, and then reads all data back.
+ */
 final class CheckedLoad {
     private static final int RATE = Integer.getInteger("load.rate", 200);
     private static final int LISTENER_COUNT = Integer.getInteger("load.listenerCount", 300);

@@ -17,7 +17,9 @@ import java.util.concurrent.TimeUnit;
 
 /** The parts of a node that run on one shard loop. */
 record Shard(ShardContext context, Coordinator coordinator) {
-    /** Recovers the shard's storage and checks it against its peers before serving it. Call this on the shard's loop. */
+    /**
+     * Recovers the shard's storage and checks it against its peers before serving it. Call this on the shard's loop.
+     */
     static CompletableFuture<Shard> start(
             NodeEnvironment environment,
             int index,

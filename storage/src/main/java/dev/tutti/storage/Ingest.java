@@ -15,7 +15,8 @@ public interface Ingest {
     void append(PartitionKey key, byte[] rows, int offset, int length) throws IOException;
 
     /**
-     * Makes everything appended durable, then visible at once; it waits while compaction is far behind. If it fails, the file is dropped. Call on the loop.
+     * Makes everything appended durable, then visible at once; it waits while compaction is far behind. If it fails,
+     * the file is dropped. Call on the loop.
      */
     CompletableFuture<Void> commit();
 

@@ -15,7 +15,9 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Sizes at which a cost per element would dominate: many tombstones, large sets, one hot partition and 1 MiB values. */
+/**
+ * Sizes at which a cost per element would dominate: many tombstones, large sets, one hot partition and 1 MiB values.
+ */
 final class ExtremeCases extends CaseGroup {
     private static final int PARTITION_COUNT = 16;
     private static final int DELETED_COUNT = 900;
@@ -142,7 +144,9 @@ final class ExtremeCases extends CaseGroup {
                 testSingleRow(row -> containsElement(row.getBytesUnsafe(0), expectedElement)));
     }
 
-    /** Searches the serialized set, a count and then a length and a value per element, to spare the client decoding it. */
+    /**
+     * Searches the serialized set, a count and then a length and a value per element, to spare the client decoding it.
+     */
     private static boolean containsElement(@Nullable ByteBuffer set, int element) {
         if (set == null || set.getInt(set.position()) < ELEMENT_COUNT) {
             return false;

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Statements that select a small part of what they pass: a title beside its document, or the first row of each feed. */
+/**
+ * Statements that select a small part of what they pass: a title beside its document, or the first row of each feed.
+ */
 final class PartialReadCases extends CaseGroup {
     private static final int PARTITION_COUNT = 200;
     private static final int FEED_ROW_COUNT = 500;

@@ -98,7 +98,9 @@ public final class RowChecker {
         return preloaded ? startVersion * 2 + 1 : 0;
     }
 
-    /** Judges one row of a completed read; {@code observed} is a version, {@link #ABSENT} or {@link Versions#CORRUPT}. */
+    /**
+     * Judges one row of a completed read; {@code observed} is a version, {@link #ABSENT} or {@link Versions#CORRUPT}.
+     */
     public void checkRead(int row, long floor, long observed, ReadMode mode) {
         long floorVersion = floor >> 1;
         boolean acknowledged = (floor & 1) == 1;

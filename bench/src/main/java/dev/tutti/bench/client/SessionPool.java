@@ -109,7 +109,8 @@ public final class SessionPool implements AutoCloseable {
     }
 
     /**
-     * Creates {@code table} if it is missing, unless another process creates the schema, and waits until all nodes have it.
+     * Creates {@code table} if it is missing, unless another process creates the schema, and waits until all nodes have
+     * it.
      *
      * @param definition the column list and primary key, without the enclosing parentheses
      * @param options table options in addition to the configured ones, or empty

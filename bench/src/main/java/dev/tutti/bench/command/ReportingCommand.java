@@ -16,7 +16,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** A command that produces a {@link Report}. Exits 0 if it passed, 1 if it failed or could not run, 2 on invalid options. */
+/**
+ * A command that produces a {@link Report}. Exits 0 if it passed, 1 if it failed or could not run, 2 on invalid
+ * options.
+ */
 @Command(sortOptions = false, showDefaultValues = true, abbreviateSynopsis = true, usageHelpWidth = 120)
 abstract class ReportingCommand implements Callable<Integer> {
     @Spec

@@ -24,7 +24,9 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests on the history table through one session, and appends each with its outcome to a file. Thread-safe. */
+/**
+ * Sends requests on the history table through one session, and appends each with its outcome to a file. Thread-safe.
+ */
 final class HistoryClient {
     static final String TABLE = "cell_history";
     /** Every write of {@code b} also sets element 0 of {@code m} to the same value, so the checks cover collections. */
@@ -75,7 +77,8 @@ final class HistoryClient {
     }
 
     /**
-     * Sends {@code request}. The mask of a delete or read must be a range of rows; a delete may also name a row's first cell.
+     * Sends {@code request}. The mask of a delete or read must be a range of rows; a delete may also name a row's first
+     * cell.
      *
      * @param coordinator null lets the driver choose
      */

@@ -45,7 +45,9 @@ public final class HistoryRecorder {
     private final SplittableRandom seeds;
     private final AtomicLong lastValue;
     private final long firstKey;
-    /** The keys from {@code firstKey} on that have become active. Guarded by {@code this}, as sources run concurrently. */
+    /**
+     * The keys from {@code firstKey} on that have become active. Guarded by {@code this}, as sources run concurrently.
+     */
     private final NavigableMap<Long, Long> keysByToken = new TreeMap<>();
 
     /**
@@ -81,7 +83,10 @@ public final class HistoryRecorder {
         return (seed << 40) + HistoryClient.readClockMicros() / MICROS_PER_PARTITION;
     }
 
-    /** Reads each partition up to {@code lastKey} at ONE through each of its replicas, which repairs nothing, then at ALL. */
+    /**
+     * Reads each partition up to {@code lastKey} at ONE through each of its replicas, which repairs nothing, then at
+     * ALL.
+     */
     public void readFinalState(long lastKey) {
         HistoryClient client = clients.getFirst();
         BulkExecutor.executeAll(lastKey - firstKey + 1, FINAL_READ_CONCURRENCY, index -> {

@@ -21,10 +21,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A read must show, in each cell that it covers, a write that began before the read ended, was not refused, and does
  * not lose to: a write acknowledged before the read began, if their replica sets overlap; what an earlier quorum read
- * showed, in any cell of that write, if it is a quorum read; or another write that the same read shows and that includes the cell.
+ * showed, in any cell of that write, if it is a quorum read; or another write that the same read shows and that
+ * includes the cell.
  */
 final class PartitionChecker {
-    /** The conflict order: higher timestamp, then delete, then greater value. Deletes of one timestamp are equivalent. */
+    /**
+     * The conflict order: higher timestamp, then delete, then greater value. Deletes of one timestamp are equivalent.
+     */
     private static final Comparator<Event> CONFLICT_ORDER = Comparator.comparing(
             Event::request,
             Comparator.comparingLong(Request::timestampMicros)
@@ -77,7 +80,9 @@ final class PartitionChecker {
                 });
     }
 
-    /** Requires equal results from the final reads that follow all writes; returns false if there are fewer than two. */
+    /**
+     * Requires equal results from the final reads that follow all writes; returns false if there are fewer than two.
+     */
     boolean checkConvergence() {
         List<Event> reads = findFinalReads();
         reads.stream()
@@ -126,7 +131,10 @@ final class PartitionChecker {
         }
     }
 
-    /** Applies each update in {@code shown} to all its cells. Deletes are left out, since several may explain an absence. */
+    /**
+     * Applies each update in {@code shown} to all its cells. Deletes are left out, since several may explain an
+     * absence.
+     */
     private static Event[] extendToWholeUpdates(Event[] shown) {
         Event[] extended = shown.clone();
         for (Event write : shown) {
@@ -295,7 +303,9 @@ final class PartitionChecker {
             }
         }
 
-        /** Returns the winner among the acknowledged writes whose replicas overlap those of a read at {@code readLevel}. */
+        /**
+         * Returns the winner among the acknowledged writes whose replicas overlap those of a read at {@code readLevel}.
+         */
         Event findAcknowledged(Level readLevel, int cell) {
             int replicaCount = settings.replicationFactor();
             Event winner = INITIAL_STATE;

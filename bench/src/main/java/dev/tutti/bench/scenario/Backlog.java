@@ -34,7 +34,10 @@ public sealed interface Backlog {
         }
     }
 
-    /** {@code rowCount} new rows, of which the fraction {@code missedShare}, evenly spread, is written during the outage. */
+    /**
+     * {@code rowCount} new rows, of which the fraction {@code missedShare}, evenly spread, is written during the
+     * outage.
+     */
     record Distinct(long rowCount, double missedShare) implements Backlog {
         public Distinct {
             if (!(missedShare > 0 && missedShare <= 1)) {

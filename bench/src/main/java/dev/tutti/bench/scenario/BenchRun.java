@@ -77,7 +77,10 @@ public final class BenchRun {
         return measureWindows(load, name, window, Math.ceilDiv(duration.toNanos(), window.toNanos()), () -> true);
     }
 
-    /** Runs {@code action} on another thread, and measures whole windows until it has ended and {@code minimum} has passed. */
+    /**
+     * Runs {@code action} on another thread, and measures whole windows until it has ended and {@code minimum} has
+     * passed.
+     */
     public Phase measureDuring(LoadGenerator load, String name, Duration minimum, Action action)
             throws InterruptedException {
         Future<?> task = startTask(() -> {

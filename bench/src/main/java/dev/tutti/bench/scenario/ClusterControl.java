@@ -32,7 +32,10 @@ public interface ClusterControl {
     /** Returns the pids of the server processes on this machine; may include dead ones. Must not block. */
     List<Long> getServerPids();
 
-    /** Returns named values to record with each window, such as the repair backlog or disk bytes. A name that ends in {@code _total} is a count that only grows while a node runs, summed over the running nodes. */
+    /**
+     * Returns named values to record with each window, such as the repair backlog or disk bytes. A name that ends in
+     * {@code _total} is a count that only grows while a node runs, summed over the running nodes.
+     */
     default Map<String, Double> readCounters() throws IOException, InterruptedException {
         return Map.of();
     }

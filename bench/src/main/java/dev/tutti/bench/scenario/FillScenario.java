@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Adds a node under live load. Passes if no request fails and p99 stays below the limit until {@code afterFill} after the
- * node owns its ranges, and the replicas are then identical.
+ * Adds a node under live load. Passes if no request fails and p99 stays below the limit until {@code afterFill} after
+ * the node owns its ranges, and the replicas are then identical.
  */
 public record FillScenario(LiveLoad liveLoad, Duration afterFill) implements Scenario {
     @Override

@@ -16,7 +16,9 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
-/** One partition per listener of one table, with every write and read passed through a {@link RowChecker}. Thread-safe. */
+/**
+ * One partition per listener of one table, with every write and read passed through a {@link RowChecker}. Thread-safe.
+ */
 final class CheckedTable {
     /**
      * The rows whose floors a LIMIT read captures. At most a quarter of the rows are deleted, so the result ends far

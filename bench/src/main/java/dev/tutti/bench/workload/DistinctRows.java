@@ -19,7 +19,8 @@ import java.util.function.LongPredicate;
 
 /**
  * Rows that are inserted once and possibly deleted. Every write is retried until it is acknowledged, so the expected
- * state is a function of the row's index and needs no memory. Row {@code i} is in partition {@code i / rowsPerPartition}.
+ * state is a function of the row's index and needs no memory. Row {@code i} is in partition
+ * {@code i / rowsPerPartition}.
  *
  * <p>Not thread-safe: one bulk step runs at a time.
  */

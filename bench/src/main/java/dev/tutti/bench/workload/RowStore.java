@@ -24,7 +24,9 @@ public interface RowStore {
         record Range(int startRow, int endRow) implements Slice {}
     }
 
-    /** Inserts the rows from startRow to endRow (exclusive), or deletes each if {@code version} is a delete, atomically. */
+    /**
+     * Inserts the rows from startRow to endRow (exclusive), or deletes each if {@code version} is a delete, atomically.
+     */
     CompletionStage<?> write(Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency);
 
     /** Returns the rows in the order in which the store sent them. */

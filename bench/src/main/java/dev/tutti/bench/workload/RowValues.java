@@ -8,7 +8,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Derives every cell from (partition key, row, version), so that a read is verified without storing values. Immutable. */
+/**
+ * Derives every cell from (partition key, row, version), so that a read is verified without storing values. Immutable.
+ */
 final class RowValues {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final int CHECKSUM_BITS = 11;
@@ -52,7 +54,9 @@ final class RowValues {
         };
     }
 
-    /** Returns the version of which {@code cells}, by column index, are the exact content, or {@link Versions#CORRUPT}. */
+    /**
+     * Returns the version of which {@code cells}, by column index, are the exact content, or {@link Versions#CORRUPT}.
+     */
     long decodeVersion(Table table, long partitionKey, int row, IntFunction<@Nullable ByteBuffer> cells) {
         ByteBuffer versionCell = cells.apply(0);
         if (versionCell == null || versionCell.remaining() != Long.BYTES) {

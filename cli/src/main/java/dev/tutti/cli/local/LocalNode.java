@@ -18,7 +18,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.commons.io.input.ReversedLinesFileReader;
 
-/** One node of a {@link LocalCluster}, whose directory holds {@code pid}, {@code log} and {@code data/}. Thread-safe. */
+/**
+ * One node of a {@link LocalCluster}, whose directory holds {@code pid}, {@code log} and {@code data/}. Thread-safe.
+ */
 public final class LocalNode {
     private static final int REPORTED_LOG_LINE_COUNT = 15;
 

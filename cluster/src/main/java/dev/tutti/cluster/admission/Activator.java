@@ -16,7 +16,9 @@ import java.util.List;
  */
 public final class Activator {
     private static final double CHECK_DELAY_INTERVALS = 0.5;
-    /** For how many checks serving nodes wait for the next one that is still starting; a later epoch would redo fills. */
+    /**
+     * For how many checks serving nodes wait for the next one that is still starting; a later epoch would redo fills.
+     */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
     /** Each proposer would plan the ring and add an epoch, so an acceptor leaves those with lower ids time to do it. */

@@ -7,8 +7,8 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Proposer;
 
 /**
- * Has the acceptors start the epoch that removes a former acceptor which is leaving without ranges, since no fill report
- * will. Confined to the control loop.
+ * Has the acceptors start the epoch that removes a former acceptor which is leaving without ranges, since no fill
+ * report will. Confined to the control loop.
  */
 public final class DepartureCompleter {
     private static final double MAX_CHECK_DELAY_INTERVALS = 1;

@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A small file in {@link MirroredFormat} that is replaced as a whole. Confined to the control loop, but for {@link #read}.
+ * A small file in {@link MirroredFormat} that is replaced as a whole. Confined to the control loop, but for
+ * {@link #read}.
  */
 public final class DurableFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DurableFile.class);

@@ -97,7 +97,9 @@ public final class ClusterMetadata {
         return endpoint;
     }
 
-    /** Returns whether a member has the endpoint. A replacement keeps the node id, but not always address and shards. */
+    /**
+     * Returns whether a member has the endpoint. A replacement keeps the node id, but not always address and shards.
+     */
     public boolean hasEndpoint(Endpoint endpoint) {
         NodeInfo node = getNodeByAddress(endpoint.address());
         return node != null && endpoint.shard() < node.shardCount();

@@ -57,7 +57,9 @@ public final class Proposer {
         return propose(change, _ -> {});
     }
 
-    /** @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException} */
+    /**
+     * @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException}
+     */
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
         CompletableFuture<ClusterMetadata> result = queue.add(change, precondition);
         if (!isRunning) {

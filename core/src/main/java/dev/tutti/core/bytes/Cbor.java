@@ -10,8 +10,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /**
- * Serializes the records of control messages and metadata. Only a record's components are written. Unknown fields are ignored, so a later version can add
- * some. Thread-safe.
+ * Serializes the records of control messages and metadata. Only a record's components are written. Unknown fields are
+ * ignored, so a later version can add some. Thread-safe.
  */
 public final class Cbor {
     private static final ObjectMapper MAPPER = CBORMapper.builder()
@@ -24,7 +24,9 @@ public final class Cbor {
 
     private Cbor() {}
 
-    /** Builds the type's serializer and deserializer now, which would otherwise delay its first message by milliseconds. */
+    /**
+     * Builds the type's serializer and deserializer now, which would otherwise delay its first message by milliseconds.
+     */
     public static void prepare(Class<?> type) {
         var _ = MAPPER.writerFor(type);
         var _ = MAPPER.readerFor(type);

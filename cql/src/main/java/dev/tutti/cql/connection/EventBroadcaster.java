@@ -44,8 +44,8 @@ final class EventBroadcaster {
     }
 
     /**
-     * A draining node is also announced as removed. Drivers ignore DOWN while their connections work, and only a removal
-     * makes them finish their requests and then disconnect. They add the node again on UP.
+     * A draining node is also announced as removed. Drivers ignore DOWN while their connections work, and only a
+     * removal makes them finish their requests and then disconnect. They add the node again on UP.
      */
     void handleStatusChange(int nodeId, NodeStatus status) {
         NodeInfo node = metadata.getNode(nodeId);

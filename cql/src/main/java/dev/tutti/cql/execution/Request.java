@@ -188,7 +188,9 @@ public final class Request {
         return new CqlException(ErrorCode.SERVER_ERROR, "Internal error, outcome unknown: " + failure);
     }
 
-    /** Continues on the request's loop once future, which may complete on any thread, has; its failure is the answer. */
+    /**
+     * Continues on the request's loop once future, which may complete on any thread, has; its failure is the answer.
+     */
     public <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
         var _ = future.whenCompleteAsync(
                 (result, failure) -> {

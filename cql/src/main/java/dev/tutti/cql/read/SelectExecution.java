@@ -240,7 +240,9 @@ final class SelectExecution {
         }
     }
 
-    /** A page without rows is never overdue: the Java driver and older Python drivers take it for the end of the result. */
+    /**
+     * A page without rows is never overdue: the Java driver and older Python drivers take it for the end of the result.
+     */
     private boolean isPageOverdue() {
         return collector.mayEndPage()
                 && request.getShard().getLoop().getClock().getMonotonicNanos() - request.getStartNanos()

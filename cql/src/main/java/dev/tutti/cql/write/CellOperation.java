@@ -70,7 +70,9 @@ sealed interface CellOperation {
         }
     }
 
-    /** Adds elements to a set or map. If it replaces the old ones, a tombstone just below the timestamp deletes them. */
+    /**
+     * Adds elements to a set or map. If it replaces the old ones, a tombstone just below the timestamp deletes them.
+     */
     record AddElements(Column column, Term term, boolean isReplacing) implements CellOperation {
         @Override
         public void write(Request request, CellWriter cells) {

@@ -26,7 +26,9 @@ class CassandraDifferentialTest {
     private static final int STATEMENTS_PER_SEED = 500;
     private static final int MAX_DIFFERENCE_COUNT = 30;
 
-    /** Every statement that an unreachable Cassandra fails to answer is skipped, so many skips make a run meaningless. */
+    /**
+     * Every statement that an unreachable Cassandra fails to answer is skipped, so many skips make a run meaningless.
+     */
     private static final int MAX_SKIPPED_PERCENT = 2;
 
     private static ComparedServer tutti;

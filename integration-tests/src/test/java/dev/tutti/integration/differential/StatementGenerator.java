@@ -258,8 +258,8 @@ final class StatementGenerator {
     }
 
     /**
-     * Avoids two defects of Cassandra: it loses rows if an IN with a repeated value precedes bounds of different widths,
-     * and misreads a single-column bound of a tuple type next to a multi-column one.
+     * Avoids two defects of Cassandra: it loses rows if an IN with a repeated value precedes bounds of different
+     * widths, and misreads a single-column bound of a tuple type next to a multi-column one.
      */
     private List<String> generateBounds(List<Column> candidates, boolean needsEqualWidths) {
         var relations = new ArrayList<String>();
@@ -333,7 +333,9 @@ final class StatementGenerator {
         return usesMarkers && isChosen(3) ? addMarker(GeneratedStatement.UNSET) : bindKey(literal);
     }
 
-    /** Never leaves the value unset: Cassandra reads some null and unset keys in WHERE as empty, and Tutti refuses all. */
+    /**
+     * Never leaves the value unset: Cassandra reads some null and unset keys in WHERE as empty, and Tutti refuses all.
+     */
     private String bindKey(String literal) {
         return usesMarkers && isChosen(80) ? addMarker(literal) : literal;
     }

@@ -61,8 +61,9 @@ public interface Convergence {
     ReadReadiness getReadReadiness(int keyspaceId, int range);
 
     /**
-     * Completes at once unless the range is new in a move and has yet to hear from a current replica, which usually takes
-     * one round trip and is awaited for a few ticks at most. A request that was not ready is worth checking again then.
+     * Completes at once unless the range is new in a move and has yet to hear from a current replica, which usually
+     * takes one round trip and is awaited for a few ticks at most. A request that was not ready is worth checking again
+     * then.
      */
     CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range);
 

@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Wires one shard's anti-entropy together and drives it. Each tick sweeps, seals, persists and starts the rounds that are due;
- * each finished round or transfer requests a sweep for whatever waited for it. See docs/convergence.md.
+ * Wires one shard's anti-entropy together and drives it. Each tick sweeps, seals, persists and starts the rounds that
+ * are due; each finished round or transfer requests a sweep for whatever waited for it. See docs/convergence.md.
  */
 public final class ConvergenceService implements Convergence {
     private final ConvergenceContext context;

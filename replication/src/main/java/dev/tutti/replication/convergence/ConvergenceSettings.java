@@ -86,7 +86,10 @@ public record ConvergenceSettings(
         return ROUND_TIMEOUT_TICKS * getTickNanos();
     }
 
-    /** Returns how long a replica that was away waits for its peers to make progress in pulling from it, before it pulls its backlog. */
+    /**
+     * Returns how long a replica that was away waits for its peers to make progress in pulling from it, before it pulls
+     * its backlog.
+     */
     long getPeerPullTimeoutNanos() {
         return PEER_PULL_TIMEOUT_TICKS * getTickNanos();
     }

@@ -26,7 +26,9 @@ final class Peer {
     @Nullable
     Long firstSeenBootId;
 
-    /** How often the peer's {@link ReplicaTable#getIncarnation incarnation} differed from that in its message before. */
+    /**
+     * How often the peer's {@link ReplicaTable#getIncarnation incarnation} differed from that in its message before.
+     */
     long incarnationChangeCount;
 
     /** The imports from the peer. The stale ones began before the last change of its incarnation. */
@@ -75,7 +77,10 @@ final class Peer {
         nextPullNanos = nowNanos;
     }
 
-    /** Returns a view of the links from firstReplicaId up to endReplicaId, which is exclusive or {@link RoundProtocol#NO_REPLICA_ID}. */
+    /**
+     * Returns a view of the links from firstReplicaId up to endReplicaId, which is exclusive or
+     * {@link RoundProtocol#NO_REPLICA_ID}.
+     */
     List<Link> getLinks(long firstReplicaId, long endReplicaId) {
         int endIndex = endReplicaId == RoundProtocol.NO_REPLICA_ID ? links.size() : findLink(endReplicaId);
         return links.subList(findLink(firstReplicaId), endIndex);

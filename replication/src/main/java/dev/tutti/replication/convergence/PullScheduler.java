@@ -174,7 +174,8 @@ final class PullScheduler {
 
     /**
      * A replica that was away lets its peers pull first, while it has few recent rows. They are then complete past the
-     * outage, so pulling from one of them completes this replica too, and no other pair scans the backlog. It waits for as long as they make progress.
+     * outage, so pulling from one of them completes this replica too, and no other pair scans the backlog. It waits for
+     * as long as they make progress.
      */
     private boolean isAwaitingPeerPulls(RangeReplica replica, long nowNanos) {
         for (Link link : replica.links) {

@@ -101,7 +101,9 @@ final class ReplicaSweeper {
         private final List<RangeReplica> discardCandidates = new ArrayList<>();
         private int visitedCount;
 
-        /** Returns whether the sweep continues. A change of replicas ends it; whoever made the change requests another. */
+        /**
+         * Returns whether the sweep continues. A change of replicas ends it; whoever made the change requests another.
+         */
         @SuppressWarnings("ReferenceEquality") // The table replaces its list whenever a replica changes.
         CompletableFuture<Boolean> visitNextSlice() {
             if (isStopped || table.getReplicas() != replicas) {

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one page of a peer's round to the links that it describes. A link whose totals grew equally on both sides advances
- * without reading any data; any other is left for {@link PullScheduler}. Confined to the shard's event loop.
+ * Applies one page of a peer's round to the links that it describes. A link whose totals grew equally on both sides
+ * advances without reading any data; any other is left for {@link PullScheduler}. Confined to the shard's event loop.
  */
 final class Round {
     private final ConvergenceContext context;

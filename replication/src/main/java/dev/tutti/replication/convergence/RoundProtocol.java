@@ -4,12 +4,16 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. A round has one exchange per page of shared ranges, each valid by itself, so that none holds a loop for long. */
+/**
+ * The messages of a round, by which a shard learns whether a peer has admitted a write that it has not. A round has one
+ * exchange per page of shared ranges, each valid by itself, so that none holds a loop for long.
+ */
 final class RoundProtocol {
     /**
      * @param incarnation see {@link ReplicaTable#getIncarnation}
      * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
-     * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a new version
+     * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a
+     *     new version
      * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
      * @param firstReplicaId the start of the page of shared ranges to compare; {@link #NO_REPLICA_ID} for the first
      */

@@ -136,8 +136,9 @@ final class StateStore {
     }
 
     /**
-     * Like {@link #save}, but reads and updates sliceSize replicas per task. Whatever must be durable at once, such as a rebuild or a change of
-     * replicas, calls {@link #save} in the meantime. The earlier slices are then obsolete, and nothing more is done.
+     * Like {@link #save}, but reads and updates sliceSize replicas per task. Whatever must be durable at once, such as
+     * a rebuild or a change of replicas, calls {@link #save} in the meantime. The earlier slices are then obsolete, and
+     * nothing more is done.
      *
      * @param isStopped whether storage may no longer be written
      */

@@ -77,7 +77,10 @@ final class RecentWrites {
         return findWrite(key, latestSequences[getIndex(key.hashCode())]);
     }
 
-    /** Follows a chain from sequence to the first write with key's hash. Returns less than firstKeptSequence if none is kept. */
+    /**
+     * Follows a chain from sequence to the first write with key's hash. Returns less than firstKeptSequence if none is
+     * kept.
+     */
     private long findWrite(PartitionKey key, long firstSequence) {
         long sequence = firstSequence;
         while (sequence >= firstKeptSequence && keyHashes[getIndex(sequence)] != key.hashCode()) {

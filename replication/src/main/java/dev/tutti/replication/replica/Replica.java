@@ -201,7 +201,10 @@ public final class Replica {
             return true;
         }
 
-        /** Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a fill starts. */
+        /**
+         * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a fill
+         * starts.
+         */
         private boolean checkMayAnswer() {
             TableMetadata table = checkFence(fence, request.command().key(), range, responder);
             if (table == null) {
@@ -234,7 +237,10 @@ public final class Replica {
             return true;
         }
 
-        /** Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be vouched for. */
+        /**
+         * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be vouched
+         * for.
+         */
         private boolean checkMayList(int keyspaceId, BitSet ranges) {
             if (fence.epoch() != shard.metadata().get().getEpoch()
                     && ranges.stream()

@@ -16,9 +16,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills one page of a listing in waves of concurrent requests. A wave covers the consecutive ranges that are expected to
- * fill the page, and one request covers as many of them as share a route and fit one answer. Confined to the event loop
- * that received the statement.
+ * Fills one page of a listing in waves of concurrent requests. A wave covers the consecutive ranges that are expected
+ * to fill the page, and one request covers as many of them as share a route and fit one answer. Confined to the event
+ * loop that received the statement.
  */
 final class PartitionLister {
     private static final int MAX_WAVE_REQUEST_COUNT = 64;

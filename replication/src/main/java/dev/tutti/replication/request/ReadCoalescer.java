@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets equal reads of one batch share a request. A read joins only a request that has not started, so the answer reflects
- * every write that was acknowledged before the read arrived. The busier the loop, the larger its batches and the less a
- * hot partition costs. Confined to the shard's event loop.
+ * Lets equal reads of one batch share a request. A read joins only a request that has not started, so the answer
+ * reflects every write that was acknowledged before the read arrived. The busier the loop, the larger its batches and
+ * the less a hot partition costs. Confined to the shard's event loop.
  */
 final class ReadCoalescer {
     interface Starter {

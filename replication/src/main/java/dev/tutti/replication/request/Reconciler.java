@@ -42,7 +42,10 @@ final class Reconciler {
                 builder.build(coveredCommand, merged.rows()).rows());
     }
 
-    /** Returns the atoms of the merge that a replica's answer lacks. If there is none, it has each write that the merge shows. */
+    /**
+     * Returns the atoms of the merge that a replica's answer lacks. If there is none, it has each write that the merge
+     * shows.
+     */
     byte[] findMissingRows(ReadResult answer, Merge merge) {
         return subtractor.subtract(merge.coveredRows(), answer.rows());
     }

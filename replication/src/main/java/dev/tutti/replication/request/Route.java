@@ -5,8 +5,8 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.replica.Fence;
 
 /**
- * The replicas that some ranges share at one epoch, and the rule for when enough of them have answered. A replica is named by
- * its slot, an index into peers; a set of replicas is a bit mask of slots.
+ * The replicas that some ranges share at one epoch, and the rule for when enough of them have answered. A replica is
+ * named by its slot, an index into peers; a set of replicas is a bit mask of slots.
  */
 final class Route {
     static final int NO_SLOT = -1;

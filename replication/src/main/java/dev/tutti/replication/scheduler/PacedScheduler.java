@@ -10,9 +10,8 @@ import java.util.function.Function;
 
 /**
  * Runs one shard's background slices within the {@link BackgroundController}'s share. Credit accrues at that share
- * and each slice pays its processor time. Elapsed time would charge it for waiting on a busy processor, and starve it just
- * when the floor matters. {@link SliceQueue} decides which
- * slice runs next. Confined to the shard's event loop.
+ * and each slice pays its processor time. Elapsed time would charge it for waiting on a busy processor, and starve it
+ * just when the floor matters. {@link SliceQueue} decides which slice runs next. Confined to the shard's event loop.
  */
 public final class PacedScheduler implements BackgroundScheduler {
     private static final long MAX_CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);

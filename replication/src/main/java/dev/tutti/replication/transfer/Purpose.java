@@ -22,7 +22,10 @@ public enum Purpose {
         return this == READ_REPAIR || this == RECOVERY;
     }
 
-    /** Returns whether the receiver is unlikely to be serving reads of the ranges, whose cached partitions a file evicts. */
+    /**
+     * Returns whether the receiver is unlikely to be serving reads of the ranges, whose cached partitions a file
+     * evicts.
+     */
     boolean prefersFiles() {
         return this == CATCH_UP || this == RECOVERY || this == FILL;
     }

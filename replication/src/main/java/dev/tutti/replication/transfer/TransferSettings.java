@@ -6,11 +6,13 @@ import java.time.Duration;
  * The limits of one shard's transfers.
  *
  * @param pageBytes the row bytes that a source reads in one background slice and sends in one message
- * @param minIngestBytes a batch of at least this size is written as a file instead of through the log, if the purpose prefers files or the transfer exceeds maxLoggedBytes
+ * @param minIngestBytes a batch of at least this size is written as a file instead of through the log, if the purpose
+ *     prefers files or the transfer exceeds maxLoggedBytes
  * @param maxLoggedBytes see minIngestBytes
  * @param maxIngestBytes a file is committed at the first partition boundary past this size
  * @param maxMessageBytes a larger batch, as of one huge row, is fetched in parts
- * @param maxRangeCount the most ranges in one transfer, one page of a round or one slice of a sweep; it bounds the time for which each holds the loop
+ * @param maxRangeCount the most ranges in one transfer, one page of a round or one slice of a sweep; it bounds the time
+ *     for which each holds the loop
  * @param maxSessionCount the most transfers that a source serves at once
  * @param timeout how long a receiver waits for one page; a source drops a session that is idle for twice as long
  */

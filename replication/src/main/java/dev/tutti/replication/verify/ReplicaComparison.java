@@ -83,7 +83,10 @@ final class ReplicaComparison {
                 .thenAccept(pageRowCount -> report = report.combine(VerifyReport.ofRows(pageRowCount)));
     }
 
-    /** Queues the differing partitions up to the end of the shortest page, and returns the first page's rows in that span. */
+    /**
+     * Queues the differing partitions up to the end of the shortest page, and returns the first page's rows in that
+     * span.
+     */
     private long comparePages(List<DigestPage> pages) {
         PartitionKey lastKey = pages.stream()
                 .map(DigestPage::lastKey)

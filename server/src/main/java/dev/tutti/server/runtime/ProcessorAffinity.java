@@ -3,8 +3,9 @@ package dev.tutti.server.runtime;
 import java.util.BitSet;
 
 /**
- * Keeps threads off the processors that the shards' loops need. Left alone, Linux runs a thread that a loop wakes on the
- * loop's own processor, and the loop then waits or migrates and loses its caches; see journal/affinity.md. Thread-safe.
+ * Keeps threads off the processors that the shards' loops need. Left alone, Linux runs a thread that a loop wakes on
+ * the loop's own processor, and the loop then waits or migrates and loses its caches; see journal/affinity.md.
+ * Thread-safe.
  */
 public final class ProcessorAffinity {
     public static final ProcessorAffinity NONE = new ProcessorAffinity(new BitSet());

@@ -44,8 +44,8 @@ public final class ThreadPriorities {
         /** SCHED_OTHER. */
         FOREGROUND(0, 0, TimeUnit.MICROSECONDS.toNanos(200)),
         /**
-         * SCHED_BATCH. The loops use at most half of several processors, so the other half serves this class. On a single
-         * processor it needs a real share, or catch-up never ends under load.
+         * SCHED_BATCH. The loops use at most half of several processors, so the other half serves this class. On a
+         * single processor it needs a real share, or catch-up never ends under load.
          */
         BACKGROUND(3, Runtime.getRuntime().availableProcessors() > 1 ? 12 : 2, TimeUnit.MICROSECONDS.toNanos(700));
 
@@ -75,7 +75,10 @@ public final class ThreadPriorities {
         setPriority(Linux.CURRENT_THREAD, isBackground ? Priority.BACKGROUND : Priority.FOREGROUND);
     }
 
-    /** Moves the optimizing compiler and the concurrent collector to the background. Threads that they start inherit that. */
+    /**
+     * Moves the optimizing compiler and the concurrent collector to the background. Threads that they start inherit
+     * that.
+     */
     public static void demoteJvmWorkers(ProcessorAffinity affinity) {
         if (!Linux.IS_AVAILABLE) {
             return;

@@ -102,7 +102,9 @@ public record ClusterCredentials(Path directory) {
         return Files.readString(file).strip();
     }
 
-    /** Replaces file durably, since a lost CA key cannot be recreated, and atomically, since a node may be reloading it. */
+    /**
+     * Replaces file durably, since a lost CA key cannot be recreated, and atomically, since a node may be reloading it.
+     */
     private static void writePrivateFile(Path file, String content) throws IOException {
         Path parent = Files.createDirectories(
                 file.toAbsolutePath().resolveSibling(""),

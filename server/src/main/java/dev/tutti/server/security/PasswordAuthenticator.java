@@ -37,7 +37,9 @@ public final class PasswordAuthenticator implements Authenticator {
     private static final int MAX_QUEUED_HASHES = 32;
     private static final int MAX_REMEMBERED_CHECKS = 1024;
 
-    /** After a mismatch, the thread pauses for this multiple of the hash's time, so guessing gets a quarter of a core. */
+    /**
+     * After a mismatch, the thread pauses for this multiple of the hash's time, so guessing gets a quarter of a core.
+     */
     private static final int MISMATCH_PAUSE_FACTOR = 3;
 
     private static final String MAC_ALGORITHM = "HmacSHA256";

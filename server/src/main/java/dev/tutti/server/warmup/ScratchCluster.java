@@ -30,8 +30,8 @@ import java.util.stream.Stream;
 import javax.net.SocketFactory;
 
 /**
- * Three throwaway nodes, and a fourth that may join them, in this process, on loopback addresses and ephemeral ports. They share nothing with the real
- * node but its code, and use logins and TLS if it does.
+ * Three throwaway nodes, and a fourth that may join them, in this process, on loopback addresses and ephemeral ports.
+ * They share nothing with the real node but its code, and use logins and TLS if it does.
  */
 final class ScratchCluster implements AutoCloseable {
     private static final List<String> ADDRESSES =
@@ -96,7 +96,10 @@ final class ScratchCluster implements AutoCloseable {
                 .allMatch(node -> node.state() == NodeState.NORMAL);
     }
 
-    /** Stops the third node without notice to the others, as in a crash, and returns its client. No node may start later. */
+    /**
+     * Stops the third node without notice to the others, as in a crash, and returns its client. No node may start
+     * later.
+     */
     PipelinedClient failNode() {
         NodeStack stack = stacks.remove(FOUNDING_NODE_COUNT - 1);
         stack.closeStorage(services.remove(FOUNDING_NODE_COUNT - 1));

@@ -62,9 +62,10 @@ public final class WarmUp {
     /**
      * Blocks for about {@code warm_up_timeout} at most. A failure is logged, since the node works without this.
      *
-     * @param requestsPerSecond the client load that the node expects. A lighter load needs less compiled code, and so less time
-     * @param isJoining whether the node is about to get its first ranges. Requests wait for it from then on, so under any
-     *     load it first takes a scratch node through a join, at a low priority and for up to the whole timeout
+     * @param requestsPerSecond the client load that the node expects. A lighter load needs less compiled code, and so
+     *     less time
+     * @param isJoining whether the node is about to get its first ranges. Requests wait for it from then on, so under
+     *     any load it first takes a scratch node through a join, at a low priority and for up to the whole timeout
      * @return the number of synthetic requests that succeeded
      */
     public static long run(
@@ -100,7 +101,9 @@ public final class WarmUp {
         return totalCount;
     }
 
-    /** For a node that needed no warm-up and serves already. Blocks for a second or two, and returns like {@link #run}. */
+    /**
+     * For a node that needed no warm-up and serves already. Blocks for a second or two, and returns like {@link #run}.
+     */
     public static long rehearseOutage(Configuration configuration, Path scratchDirectory, BooleanSupplier isCancelled) {
         long deadlineNanos = System.nanoTime() + configuration.node().warmUpTimeoutNanos();
         return runOnScratchCluster(

@@ -174,8 +174,8 @@ public final class Client {
     }
 
     /**
-     * Lists all partitions of a table. Records the listed rows as reads, and each of knownKeys that is missing as a read
-     * that found nothing.
+     * Lists all partitions of a table. Records the listed rows as reads, and each of knownKeys that is missing as a
+     * read that found nothing.
      *
      * @return the listed keys, or null if a page failed
      */

@@ -177,7 +177,10 @@ final class Scenario {
         simulation.await(node.call(DataNode::compact));
     }
 
-    /** Damages the first block of each of the node's files, which holds all rows of a small test, and has the node find that. */
+    /**
+     * Damages the first block of each of the node's files, which holds all rows of a small test, and has the node find
+     * that.
+     */
     void damageAllRows(SimulatedNode node) {
         flush(node);
         SimulatedDisk disk = node.getMachine().getDisk();

@@ -27,7 +27,9 @@ public final class Compactor {
     /** Below this many memtables of input, a second output file costs more than it saves repair. */
     private static final int MIN_SEPARATED_MEMTABLE_COUNT = 2;
 
-    /** From this many files on, compaction is as urgent as a flush, since transfers and then writes are about to wait. */
+    /**
+     * From this many files on, compaction is as urgent as a flush, since transfers and then writes are about to wait.
+     */
     private static final int MIN_UNPACED_FILE_COUNT = 36;
 
     private final StorageTasks tasks;

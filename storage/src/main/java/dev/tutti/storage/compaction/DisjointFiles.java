@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Finds the files that a transfer leaves: each has a few ranges, and no two share one. A read opens at most one of them,
- * so merging them gains nothing but a lower file count.
+ * Finds the files that a transfer leaves: each has a few ranges, and no two share one. A read opens at most one of
+ * them, so merging them gains nothing but a lower file count.
  */
 final class DisjointFiles {
     /** A file qualifies if all files together have at least this many times its ranges. */

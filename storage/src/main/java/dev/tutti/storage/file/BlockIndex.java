@@ -17,7 +17,8 @@ import dev.tutti.storage.rows.KeySelection;
  * key:   sized partition key bytes, sized row key
  * </pre>
  *
- * An entry holds the <i>last</i> key of its block, with the row key {@link #PARTITION_END} if that partition ends there.
+ * An entry holds the <i>last</i> key of its block, with the row key {@link #PARTITION_END} if that partition ends
+ * there.
  */
 final class BlockIndex {
     static final byte[] PARTITION_END = RowSlice.ALL.end();

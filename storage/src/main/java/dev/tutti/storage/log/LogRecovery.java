@@ -121,8 +121,8 @@ public final class LogRecovery {
     }
 
     /**
-     * Makes the last frame durable. If its sync failed, the page cache may hold it marked clean, so that only writing it
-     * again brings it to the medium. Otherwise a later power loss would leave a hole before acknowledged frames.
+     * Makes the last frame durable. If its sync failed, the page cache may hold it marked clean, so that only writing
+     * it again brings it to the medium. Otherwise a later power loss would leave a hole before acknowledged frames.
      */
     public void rewriteLastFrame() throws IOException {
         for (long position = lastFramePosition; position < endPosition; ) {

@@ -77,7 +77,9 @@ public final class Memtable {
         words[range / Long.SIZE] |= 1L << range;
     }
 
-    /** Passes each table with a copy of its occupied ranges, which has at least those written before the caller's task. */
+    /**
+     * Passes each table with a copy of its occupied ranges, which has at least those written before the caller's task.
+     */
     void forEachTable(KeySelection selection, BiConsumer<Integer, BitSet> action) {
         rangeWordsByTable.forEach((tableId, words) -> {
             if (selection.includesTable(tableId)) {
@@ -107,7 +109,9 @@ public final class Memtable {
         return minTimestampsByTable.get(tableId);
     }
 
-    /** Loads what {@link #apply} will probably need into the processor's cache, and returns a value that depends on it. */
+    /**
+     * Loads what {@link #apply} will probably need into the processor's cache, and returns a value that depends on it.
+     */
     public long prefetch(List<PartitionKey> keys) {
         var tables = new PartitionTable[keys.size()];
         long sum = 0;

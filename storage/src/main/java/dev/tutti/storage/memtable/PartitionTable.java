@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PartitionTable {
     /**
-     * Two words per slot, in one cache line: a tag with the table id in the high half and the key's hash in the low half,
-     * then the partition's greatest stamp.
+     * Two words per slot, in one cache line: a tag with the table id in the high half and the key's hash in the low
+     * half, then the partition's greatest stamp.
      */
     private final long[] slotWords;
 

@@ -18,7 +18,10 @@ record ReadLimits(
         long summaryCacheBytes) {
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
 
-    /** The blocks of wide partitions get this part of the partition cache's budget. Their summaries may take as much, and large blocks twice that. */
+    /**
+     * The blocks of wide partitions get this part of the partition cache's budget. Their summaries may take as much,
+     * and large blocks twice that.
+     */
     private static final int SIDE_CACHE_DIVISOR = 16;
 
     private static final int BLOCK_BYTES_PER_SUMMARIZED_ROW = 128;
