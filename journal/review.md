@@ -7,8 +7,7 @@ and purge rules and the transfers, and judged every change to a test that was ma
 
 The reading looked for an acknowledgement, vote or watermark ahead of its sync; an error that says "nothing was sent"
 after a send; unbounded queues; exceptions that a client can raise on an event loop; and mismatches with protocol v4,
-the drivers' retry rules and the semantics of `rename` and `fsync`. It found no false acknowledgement or wrong read. Not
-read: compaction planning, sorted files, the Paxos proposer and TLS.
+the drivers' retry rules and the semantics of `rename` and `fsync`. It found no false acknowledgement or wrong read.
 
 | Finding | Found by | Outcome |
 |---|---|---|
@@ -47,3 +46,31 @@ This covers the history up to d7a4575. Commits that only add tests are not liste
 
 The version 1 data directory was rewritten once before the release, because the manifest gained a field minutes after it
 was committed. Its test caught that change. It also passes with the clock three years early or late.
+
+## Reading the rest
+
+A second reviewer read the main code of `core`, `storage`, `replication`, `cluster`, `cql` and `server`, and most of `cli`
+and `bench`, for wrong answers, loss, unbounded queues, acknowledgements ahead of a sync and leaked buffers. Not read: the
+simulator's own code, the ANTLR grammar and `bench breadth`. Each bug has a test that failed before its fix.
+
+| Finding | Outcome |
+|---|---|
+| A scan or large write took its time from the clock, waited in a queue of its home shard, and only then had the clock checked. A clock that was an hour ahead and had been corrected meanwhile passed, and rows expired early | `ShardRouter` checks the clock before any queue. `WrongClockTest` |
+| A node replaced at a new address was probed at its old one for ever | Probes stop for an endpoint that no member has. `UnresponsivePeerTest` |
+| A history event repeated the fields of its request; one read callback existed three times, and the purge time twice | Shared. `HistoryFileTest` holds the file's format |
+
+A duplicate detector reported 305 pairs, of which 302 matched in shape only. The first 200 were opened; most are runs of
+fields, constructors or options. `bench` keeps its own TLS setup, because it shares no code with the server that it checks.
+
+### Changed tests since aa19b75
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DriverPlacement` | Samples every range, away from advertised tokens | The old sample was wrong: at an advertised token every driver's walk skips a node. The new one is stricter, but missed the upper half of each range, so it now samples the end too |
+| `SchemaTest` | No longer expects control connections to close at a ring change | As strict. That behaviour was removed on purpose, and the other assertions moved to `TopologyEventTest` |
+| `StaleTransferTest` | Three more cases | Stricter. Without the incarnation check only the case with a rebuilt source fails; the witness also guards those with a rollback |
+| `TransferTest` | A signature, and one more case | As strict |
+| `PacedSchedulerTest` | The bound rose from 1.05 to 1.5 times the least share | **Weaker; tightened.** The old bound contradicted the pacer's design, but the mean share is predictable, and is now held within 5% |
+| `RingChangeTest` (integration) | Joiners warm up, for up to 90 s | **Weaker; partly restored.** Its assertions are unchanged, but a cold joiner is the harder case. It stays cold on eight or more processors, and passed so in three of three runs on six |
+| `PlacementTest`, `DriverRingTest`, `RowMergerTest`, `ModelRun`, the simulator's faults | More cases | Stricter |
+| `RecentWritesTest`, `RollbackTest`, `ListingTest`, fixtures, subnets and forks | Signatures and setup | No assertion or limit changed |
