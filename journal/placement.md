@@ -60,3 +60,19 @@ A change fixes how many ranges each node gives and takes, but not which, so
 Tokens still reach one per range, 12,288 in all, a third of what 150 Cassandra nodes with 256 each advertise. Only
 planning in units of several ranges would cap them. The unit would have to shrink as the cluster grows, and each such
 step would move more than the minimum. It has not been built.
+
+## Decommissions in a row
+
+Six decommissions of twelve nodes, a few seconds apart, moved 1.18 times the minimum. The guess was that each one abandons
+the fills of those before. That was true, and not the main cause.
+
+| Version | Result |
+|---|---|
+| Each plans from the settled ring | With no fill completing in between, the staying nodes start 553 fills of 256 ranges, where 384 suffice |
+| A departure keeps the successors already chosen (95f2382) | 384. On real processes the staying nodes received exactly the minimum, but the total was still 1.17 |
+| One command that calls the six nodes in turn | 1.22. The six epochs still let moves begin, and each ended the running pulls of the ranges that it changed |
+| One request, whose changes share an epoch | 1.00 |
+
+The first node to leave a rack of four gives a third of its data to the second, which passes it on. That is 1/6 of the
+minimum, and no plan can avoid it without knowing who leaves next. Delaying every move to wait for further commands was
+rejected: a move of 300 GB takes most of an hour, so a few seconds between commands cost nothing there.

@@ -20,17 +20,26 @@ abstract class DepartureCommand extends AdminCommand {
     @Option(names = "--no-wait", description = "Return once the move is decided. It also continues after Ctrl-C.")
     boolean returnsEarly;
 
-    /** Requests the departure and returns the departing node's address. */
-    abstract String startDeparture(AdminClient client, ClusterStatus status);
+    /** Requests the departures and returns the departing nodes' addresses. */
+    abstract List<String> startDepartures(AdminClient client, ClusterStatus status);
 
     @Override
     protected final void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         ClusterStatus status = client.call(AdminEndpoint.STATUS);
-        String address = startDeparture(client, status);
-        output.println("Moving the ranges of " + address + " to the other nodes.");
+        List<String> addresses = startDepartures(client, status);
+        output.println("Moving the ranges of " + String.join(", ", addresses) + " to the other nodes.");
         if (returnsEarly) {
             return;
         }
+        for (String address : addresses) {
+            status = waitForDeparture(status, address, output);
+        }
+    }
+
+    /** Returns the first status without address. */
+    private ClusterStatus waitForDeparture(ClusterStatus initialStatus, String address, PrintWriter output)
+            throws IOException, InterruptedException {
+        ClusterStatus status = initialStatus;
         String lastProgress = "";
         boolean wasDeparting = false;
         for (Optional<MemberStatus> node = Statuses.findNode(status, address);
@@ -49,6 +58,7 @@ abstract class DepartureCommand extends AdminCommand {
             status = fetchNewerStatus(status, address);
         }
         output.println(address + " has left the cluster.");
+        return status;
     }
 
     /** Asks the remaining nodes, since the departing one stops, and never goes back to an older epoch. */

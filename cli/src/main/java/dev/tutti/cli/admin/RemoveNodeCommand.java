@@ -4,6 +4,7 @@ import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.config.NodeOptions;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -19,9 +20,9 @@ public final class RemoveNodeCommand extends DepartureCommand {
     String deadHost = "";
 
     @Override
-    String startDeparture(AdminClient client, ClusterStatus status) {
+    List<String> startDepartures(AdminClient client, ClusterStatus status) {
         String address = NodeOptions.resolveAddress("NODE", deadHost);
         client.call(AdminEndpoint.REMOVE_NODE, new AdminEndpoint.AddressRequest(address));
-        return address;
+        return List.of(address);
     }
 }

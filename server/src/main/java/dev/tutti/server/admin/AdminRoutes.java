@@ -6,6 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.VerifyReport;
@@ -83,11 +84,14 @@ final class AdminRoutes {
                                 .propose(
                                         new RingChange.Decommission(getCluster().getLocalNodeId()))),
                 createCommand(
+                        AdminEndpoint.DECOMMISSION_NODES,
+                        request -> proposeForNodes(request.addresses(), RingChange.Decommission::new)),
+                createCommand(
                         AdminEndpoint.REMOVE_NODE,
-                        request -> proposeForNode(request.address(), RingChange.RemoveNode::new)),
+                        request -> proposeForNodes(List.of(request.address()), RingChange.RemoveNode::new)),
                 createCommand(
                         AdminEndpoint.CANCEL_MOVE,
-                        request -> proposeForNode(request.address(), RingChange.CancelMove::new)),
+                        request -> proposeForNodes(List.of(request.address()), RingChange.CancelMove::new)),
                 createCommand(AdminEndpoint.DRAIN, _ -> {
                     target.drain();
                     return CompletableFuture.completedFuture(null);
@@ -161,12 +165,19 @@ final class AdminRoutes {
         return CompletableFuture.completedFuture(null);
     }
 
-    private CompletableFuture<?> proposeForNode(String host, IntFunction<RingChange> createChange) {
+    private CompletableFuture<?> proposeForNodes(List<String> hosts, IntFunction<RingChange> createChange) {
+        // An unknown host must fail the request before any change is proposed.
+        List<RingChange> changes =
+                hosts.stream().mapToInt(this::findNodeId).mapToObj(createChange).toList();
+        return Futures.collect(changes.stream().map(getCluster()::propose).toList());
+    }
+
+    private int findNodeId(String host) {
         NodeInfo node = getCluster().getMetadata().getNodeByAddress(NodeOptions.resolveAddress("address", host));
         if (node == null) {
             throw new AdminException("no member has address=" + host);
         }
-        return getCluster().propose(createChange.apply(node.id()));
+        return node.id();
     }
 
     private ClusterService getCluster() {

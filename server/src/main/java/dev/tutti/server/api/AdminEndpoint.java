@@ -39,6 +39,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     public record AddressRequest(String address) {}
 
+    public record AddressesRequest(List<String> addresses) {}
+
     public static final AdminEndpoint<Empty, ClusterStatus> STATUS = createQuery("status", ClusterStatus.class);
     public static final AdminEndpoint<Empty, NodeReport> NODE = createQuery("node", NodeReport.class);
     public static final AdminEndpoint<Empty, NodeHistory> HISTORY = createQuery("history", NodeHistory.class);
@@ -54,6 +56,10 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     /** Starts moving this node's ranges to others; {@link #STATUS} shows the progress. */
     public static final AdminEndpoint<Empty, Empty> DECOMMISSION = createCommand("decommission", Empty.class);
+
+    /** Decommissions the nodes at several addresses, normally in one epoch. If one is refused, the others still leave. */
+    public static final AdminEndpoint<AddressesRequest, Empty> DECOMMISSION_NODES =
+            createCommand("decommission-nodes", AddressesRequest.class);
 
     /** Declares the node at an address dead and starts to rebuild its ranges elsewhere. */
     public static final AdminEndpoint<AddressRequest, Empty> REMOVE_NODE =
