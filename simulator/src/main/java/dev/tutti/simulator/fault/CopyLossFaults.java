@@ -32,6 +32,8 @@ final class CopyLossFaults {
     private static final String LOG_SUFFIX = ".wal";
     private static final String SORTED_FILE_SUFFIX = ".sst";
     private static final int MAX_LOG_FLIP_COUNT = 32;
+    private static final int FLIPS_PER_SORTED_FILE = 4;
+    private static final long MAX_STALL_NANOS = 2_000_000_000;
     private static final int MAX_BACKUP_COUNT = 3;
 
     private record Backup(SimulatedNode node, long diskId, SimulatedDisk.Image image) {}
@@ -93,7 +95,10 @@ final class CopyLossFaults {
         (isRollback ? drawVictim() : selectCorruptNode().filter(SimulatedNode::isServing)).ifPresent(node -> {
             SimulatedDisk.Image image = isRollback ? node.getMachine().getDisk().createImage() : null;
             Runnable endStall = network.stallPagesFrom(node);
-            timer.runLater(() -> {
+            // Peers ask for a write once it is sealed.
+            long sealMarginNanos =
+                    cluster.getLayout().settings().convergence().sealMargin().toNanos();
+            timer.runAfter(sealMarginNanos + random.nextLong(MAX_STALL_NANOS), () -> {
                 if (image != null) {
                     restoreImage(node, image);
                     endStall.run();
@@ -110,7 +115,10 @@ final class CopyLossFaults {
             return CompletableFuture.completedFuture(null);
         }
         return node.call(dataNode -> dataNode.flush().thenCompose(_ -> {
-            listFiles(node, SORTED_FILE_SUFFIX).forEach(file -> flipBit(node, List.of(file)));
+            List<Path> files = listFiles(node, SORTED_FILE_SUFFIX);
+            for (int count = FLIPS_PER_SORTED_FILE * files.size(); count > 0; count--) {
+                flipBit(node, files);
+            }
             return dataNode.compact();
         }));
     }

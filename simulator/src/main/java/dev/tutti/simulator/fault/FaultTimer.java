@@ -28,6 +28,11 @@ final class FaultTimer {
         long delayNanos = random.nextBoolean()
                 ? random.nextLong(maxDurationNanos)
                 : (long) (MIN_DURATION_NANOS * Math.pow(maxDurationNanos / MIN_DURATION_NANOS, random.nextDouble()));
+        runAfter(delayNanos, action);
+    }
+
+    /** Runs action after delayNanos, or at once after {@link #heal}. */
+    void runAfter(long delayNanos, Runnable action) {
         pendingActions.add(action);
         simulation.schedule(isHealed ? (long) MIN_DURATION_NANOS : delayNanos, () -> runIfPending(action));
     }

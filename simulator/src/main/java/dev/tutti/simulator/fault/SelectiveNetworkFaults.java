@@ -64,8 +64,6 @@ final class SelectiveNetworkFaults {
         }
     }
 
-    private record Stall(String source, Duration maxDelay) {}
-
     private record Call(Endpoint caller, long id) {}
 
     private final SimulatedCluster cluster;
@@ -73,7 +71,7 @@ final class SelectiveNetworkFaults {
     private final FaultTimer timer;
     private final RandomGenerator random;
     private final List<Rule> rules = new ArrayList<>();
-    private final List<Stall> stalls = new ArrayList<>();
+    private final List<String> stalledAddresses = new ArrayList<>();
     private final Map<Call, String> methodsByCall = new HashMap<>();
 
     SelectiveNetworkFaults(SimulatedCluster cluster, FaultTimer timer) {
@@ -142,20 +140,23 @@ final class SelectiveNetworkFaults {
     }
 
     /**
-     * Makes node the only holder of the writes that it coordinates, and delays the pages that it serves by up to their
-     * timeout. Its round requests are also repeated that late.
+     * Makes node the only holder of the writes that it coordinates, and delays the pages that it serves by most of
+     * their timeout. Its round requests are also repeated that late.
      *
      * @return the action that ends the fault; messages that are delayed by then stay so
      */
     Runnable stallPagesFrom(SimulatedNode node) {
-        var stall = new Stall(node.getAddress(), getTransferTimeout());
-        Rule rule = Rule.drop(Traffic.WRITES, List.of(node.getAddress()), cluster.drawAddresses(1));
-        LOGGER.info("applying {}", stall);
-        stalls.add(stall);
-        rules.add(rule);
+
+        List<String> addresses = List.of(node.getAddress());
+        List<String> allAddresses = cluster.drawAddresses(1);
+        List<Rule> drops = List.of(
+                Rule.drop(Traffic.WRITES, addresses, allAddresses), Rule.drop(Traffic.READS, addresses, allAddresses));
+        LOGGER.info("stalling the pages of {}", node);
+        stalledAddresses.add(node.getAddress());
+        rules.addAll(drops);
         return () -> {
-            stalls.remove(stall);
-            rules.remove(rule);
+            stalledAddresses.remove(node.getAddress());
+            drops.forEach(rules::remove);
         };
     }
 
@@ -210,14 +211,13 @@ final class SelectiveNetworkFaults {
 
     private boolean intercept(Message message) {
         String rpcMethod = findRpcMethod(message);
-        for (Stall stall : stalls) {
+        if (stalledAddresses.contains(message.sender().address())) {
             boolean isPage = message.type() == MessageType.RPC_RESPONSE && rpcMethod.equals("transfer.page");
-            if (message.sender().address().equals(stall.source())
-                    && (isPage || message.getRpcMethod().equals("round"))) {
-                deliverLater(message, Duration.ZERO, stall.maxDelay());
-                if (isPage) {
-                    return true;
-                }
+            if (isPage || message.getRpcMethod().equals("round")) {
+                deliverLater(message, getTransferTimeout().dividedBy(2), getTransferTimeout());
+            }
+            if (isPage || rpcMethod.startsWith("hints.")) {
+                return true;
             }
         }
         Traffic traffic = Traffic.of(message, rpcMethod);
