@@ -1,6 +1,7 @@
 package dev.tutti.bench.command;
 
 import dev.tutti.bench.client.SessionPool;
+import dev.tutti.bench.history.AccessPattern;
 import dev.tutti.bench.history.Event;
 import dev.tutti.bench.history.HistoryFile;
 import dev.tutti.bench.history.HistoryRecorder;
@@ -39,6 +40,9 @@ public final class RecordCommand extends ReportingCommand {
     @Option(names = "--rate", description = "Offered operations per second.")
     double rate = 2000;
 
+    @Option(names = "--pattern", description = "One of ${COMPLETION-CANDIDATES}; the same for all recorders of a seed.")
+    AccessPattern pattern = AccessPattern.MIXED;
+
     @Option(
             names = "--consistency",
             split = ",",
@@ -72,7 +76,7 @@ public final class RecordCommand extends ReportingCommand {
         var run = new BenchRun(new ShellClusterControl(), Duration.ofSeconds(5), connection.requestTimeout, progress);
         try (SessionPool pool = SessionPool.connect(connection.createSettings(generatorIndex == 0));
                 var history = new HistoryFile(file)) {
-            var recorder = new HistoryRecorder(pool, history, seed, generatorIndex, levels);
+            var recorder = new HistoryRecorder(pool, history, seed, generatorIndex, levels, pattern);
             try (LoadGenerator load = run.startLoad(recorder.createSources(), new Pace.OpenLoop(rate))) {
                 run.measure(load, "record", duration);
             }

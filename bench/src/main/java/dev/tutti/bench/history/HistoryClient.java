@@ -38,7 +38,11 @@ final class HistoryClient {
     private static final LongSupplier CLOCK = createClock();
 
     /** A scan of the tokens from {@code firstToken} to {@code lastToken}, inclusive, in which {@code keys} lie. */
-    record Scan(long firstToken, long lastToken, List<Long> keys, int pageSize, Event.Level level) {}
+    record Scan(long firstToken, long lastToken, List<Long> keys, int pageSize, Event.Level level) {
+        boolean coversTable() {
+            return firstToken == Long.MIN_VALUE && lastToken == Long.MAX_VALUE;
+        }
+    }
 
     private final CqlSession session;
     private final HistoryFile file;
@@ -52,6 +56,7 @@ final class HistoryClient {
     private final PreparedStatement selectReversedRange;
     private final PreparedStatement selectPartition;
     private final PreparedStatement selectTokenRange;
+    private final PreparedStatement selectTable;
 
     HistoryClient(CqlSession session, String table, HistoryFile file) {
         this.session = session;
@@ -69,6 +74,7 @@ final class HistoryClient {
         this.selectReversedRange = SessionPool.prepare(session, selectSlice + " ORDER BY c DESC LIMIT ?");
         this.selectTokenRange =
                 SessionPool.prepare(session, SELECT + " FROM " + table + " WHERE token(k) >= ? AND token(k) <= ?");
+        this.selectTable = SessionPool.prepare(session, SELECT + " FROM " + table);
         this.selectPartition = SessionPool.prepare(session, SELECT + from);
     }
 
@@ -95,8 +101,9 @@ final class HistoryClient {
      * @param minKey returned partitions below this key are ignored, because an earlier run may have written them
      */
     CompletionStage<?> scan(Scan scan, long minKey) {
-        Statement<?> statement =
-                applyOptions(selectTokenRange.bind(scan.firstToken(), scan.lastToken()), scan.pageSize(), scan.level());
+        BoundStatement select =
+                scan.coversTable() ? selectTable.bind() : selectTokenRange.bind(scan.firstToken(), scan.lastToken());
+        Statement<?> statement = applyOptions(select, scan.pageSize(), scan.level());
         long startMicros = readClockMicros();
         return Pages.readAll(session, statement, row -> Map.entry(row.getLong("k"), decodeRow(row)))
                 .whenComplete((rows, failure) -> {

@@ -22,19 +22,17 @@ import java.util.concurrent.atomic.AtomicLong;
  * Recorders with the same seed therefore share partitions, and consecutive runs do not.
  */
 public final class HistoryRecorder {
-    private static final long MICROS_PER_PARTITION = 20_000;
-    private static final int ACTIVE_PARTITION_COUNT = 200;
     private static final int DEVICE_COUNT = 5;
     private static final long DEVICE_SKEW_STEP_MICROS = 10_000;
     /** One device has a clock of this resolution, which produces equal timestamps. */
     private static final long COARSE_CLOCK_MICROS = 100_000;
 
-    private static final int READS_PER_SCAN = 50;
     /** A scan extends 2^48 to 2^57 tokens to each side of an active partition: 1/32,768 to 1/64 of the ring in all. */
     private static final int MIN_SCAN_RADIUS_BITS = 48;
 
     private static final int MAX_SCAN_RADIUS_BITS = 57;
     private static final int MAX_SCAN_PAGE_SIZE = 40;
+    private static final int MAX_FULL_SCAN_PAGE_SIZE = 2000;
 
     private static final int FINAL_READ_CONCURRENCY = 64;
 
@@ -42,6 +40,7 @@ public final class HistoryRecorder {
     private final String keyspace;
     private final long seed;
     private final List<Event.Level> levels;
+    private final AccessPattern pattern;
     private final SplittableRandom seeds;
     private final AtomicLong lastValue;
     private final long firstKey;
@@ -55,7 +54,12 @@ public final class HistoryRecorder {
      * @param levels each request draws its consistency level from this list
      */
     public HistoryRecorder(
-            SessionPool pool, HistoryFile file, long seed, int generatorIndex, List<Event.Level> levels) {
+            SessionPool pool,
+            HistoryFile file,
+            long seed,
+            int generatorIndex,
+            List<Event.Level> levels,
+            AccessPattern pattern) {
         pool.createTable(HistoryClient.TABLE, HistoryClient.DEFINITION, "");
         String table = pool.qualifyTable(HistoryClient.TABLE);
         this.clients = pool.getSessions().stream()
@@ -64,6 +68,7 @@ public final class HistoryRecorder {
         this.keyspace = pool.getSettings().keyspace();
         this.seed = seed;
         this.levels = levels;
+        this.pattern = pattern;
         this.seeds = new SplittableRandom((seed << 16) + generatorIndex);
         this.lastValue = new AtomicLong((long) generatorIndex << 40);
         this.firstKey = getNewestKey();
@@ -80,7 +85,7 @@ public final class HistoryRecorder {
 
     /** Returns the key of the partition that became active last. */
     public long getNewestKey() {
-        return (seed << 40) + HistoryClient.readClockMicros() / MICROS_PER_PARTITION;
+        return (seed << 40) + HistoryClient.readClockMicros() / pattern.microsPerPartition;
     }
 
     /**
@@ -100,12 +105,12 @@ public final class HistoryRecorder {
     }
 
     private Operation sendOperation(HistoryClient client, SplittableRandom random) {
-        if (random.nextBoolean()) {
+        if (random.nextDouble() < pattern.writeShare) {
             return new Operation(true, client.send(createWrite(random), null));
         }
         return new Operation(
                 false,
-                random.nextInt(READS_PER_SCAN) == 0
+                random.nextInt(pattern.readsPerScan) == 0
                         ? client.scan(createScan(random), firstKey)
                         : client.send(createRead(random), null));
     }
@@ -139,6 +144,9 @@ public final class HistoryRecorder {
     }
 
     private Request createRead(SplittableRandom random) {
+        if (random.nextDouble() < pattern.identicalReadShare) {
+            return Request.createRead(Event.Type.READ, getNewestKey(), Event.ALL_CELLS, 0, chooseLevel(random));
+        }
         long key = random.nextInt(4) == 0 ? random.nextLong(firstKey, getNewestKey() + 1) : chooseActiveKey(random);
         int cellMask = random.nextBoolean() ? Event.ALL_CELLS : chooseRange(random);
         int limit = random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0;
@@ -148,16 +156,18 @@ public final class HistoryRecorder {
     }
 
     private Scan createScan(SplittableRandom random) {
+        if (pattern == AccessPattern.FULL_SCAN) {
+            return createScan(Long.MIN_VALUE, Long.MAX_VALUE, MAX_FULL_SCAN_PAGE_SIZE, random);
+        }
         long radius = 1L << random.nextInt(MIN_SCAN_RADIUS_BITS, MAX_SCAN_RADIUS_BITS + 1);
         long token = RingSlice.computeToken(chooseActiveKey(random));
         long center = Math.clamp(token, Long.MIN_VALUE + radius, Long.MAX_VALUE - radius);
-        int pageSize = random.nextBoolean() ? random.nextInt(1, MAX_SCAN_PAGE_SIZE + 1) : 0;
-        return new Scan(
-                center - radius,
-                center + radius,
-                findKeys(center - radius, center + radius),
-                pageSize,
-                chooseLevel(random));
+        return createScan(center - radius, center + radius, MAX_SCAN_PAGE_SIZE, random);
+    }
+
+    private Scan createScan(long firstToken, long lastToken, int maxPageSize, SplittableRandom random) {
+        int pageSize = random.nextBoolean() ? random.nextInt(1, maxPageSize + 1) : 0;
+        return new Scan(firstToken, lastToken, findKeys(firstToken, lastToken), pageSize, chooseLevel(random));
     }
 
     private synchronized List<Long> findKeys(long firstToken, long lastToken) {
@@ -167,9 +177,10 @@ public final class HistoryRecorder {
         return List.copyOf(keysByToken.subMap(firstToken, true, lastToken, true).values());
     }
 
-    /** Favors the newest partitions: a sixth of the requests go to one. */
+    /** Favors the newest partitions: of 200, a sixth of the requests go to one. */
     private long chooseActiveKey(SplittableRandom random) {
-        return Math.max(firstKey, getNewestKey() - (long) (ACTIVE_PARTITION_COUNT * Math.pow(random.nextDouble(), 3)));
+        return Math.max(
+                firstKey, getNewestKey() - (long) (pattern.activePartitionCount * Math.pow(random.nextDouble(), 3)));
     }
 
     private static int chooseRange(SplittableRandom random) {
