@@ -96,8 +96,8 @@ stack, each task above 0.4 ms, and each log write. It showed three separate caus
 | Workers take the loop's processor | Up to 140 ms a second off the processor | [Affinity](affinity.md) |
 | The loop is nearly full | Long iterations with ordinary stacks, whenever the collector ran, a peer returned or the host slowed | [Cheaper mismatches](read-repair.md#the-confirmations-themselves). The rest is the limit that remains |
 
-The disk was not a cause: 99% of the log's time went to writes of under 0.7 ms. Nor was the speed of the catch-up, which I
-had meant to spread thinner; it already runs at its floor.
+The disk was not a cause: 99% of the log's time went to writes of under 0.7 ms. Whether a lower floor for the
+catch-up would help its first window was not measured.
 
 The profile of a survivor's loop is flat. At 60,000 operations/s, sending is 29% of it, cache misses of the partition cache
 9%, applying writes 10% and prefetching 6%. Comparing a fingerprint of the whole partition before building a replica's answer

@@ -32,5 +32,8 @@ its CPU per success rose from 16 to 90 µs, and it dropped four million requests
 the servers half idle. The measurement needs small servers and a large client.
 
 With one-core nodes and 28 client CPUs, at three times a capacity of 94,000 operations/s, goodput was 123%. But the p99 of
-refusals was 1 s, the client still dropped requests, and the p99 took 9 s to recover. Whether the queue was in the client
-or in the nodes' socket buffers was not established.
+refusals was 1 s, the client still dropped requests, and the p99 took 9 s to recover.
+
+The client had 13 sessions. With 26, and with the later read coalescing, it dropped nothing, goodput was 134% and the p99 of
+refusals 389 ms, at 133 µs of client CPU per success. So much of that queue was in the driver's threads. The p99 was 2.3 ms in the
+second second after the overload.
