@@ -131,6 +131,7 @@ final class NodeMetrics {
         addCounter("repair_sent_row_bytes", "Compressed rows sent", sumRepair(Counters::sentRowBytes));
         addCounter("repair_sent_digest_bytes", "Hashes sent", sumRepair(Counters::sentDigestBytes));
         addCounter("repair_received_rows", "Rows received by repair and moves", sumRepair(Counters::receivedRowCount));
+        addCounter("audit_comparisons", "Ranges audited, once per peer", sumRepair(Counters::auditedRangeCount));
         addCounter("audit_repaired_rows", "Confirmed rows found missing", sumRepair(Counters::auditRepairedRowCount));
     }
 
