@@ -15,7 +15,8 @@ final class Discarder {
     /** A discard costs a flush, so the ranges that a long move hands over are dropped in batches. */
     private static final int CLEANUP_INTERVAL_TICKS = 10;
 
-    private static final int FILL_START_TIMEOUT_TICKS = 3;
+    /** As long as the default request timeout, since an earlier refusal fails requests that could still succeed. */
+    private static final int FILL_START_TIMEOUT_TICKS = 4;
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
