@@ -81,6 +81,9 @@ Reading the Java driver for that failure showed real gaps in the announcement:
 | `REMOVED_NODE` for a peer, then `UP` for an unknown address | Chosen: an unknown node makes the driver read all nodes, and the missing peer makes it rebuild. It needs no delay and no close |
 | Tokens that encode the node id | Chosen: no token ever changes its owner. The exception above grows from 2 to about 2^17 of a range's 2^52 tokens |
 
+The Python driver followed a new factor and a departure with these events. The Node.js driver reads the new tokens but
+builds its ring only when it connects; no event and no reconnection changes that.
+
 A status event for that peer would replace the deferred removal, so for 30 s it is followed by the same two events. An `UP` at the
 end of that time restores the peer if the driver's read timed out or overtook the removal.
 
@@ -111,7 +114,13 @@ for joiners that have never replayed a ring change, run a round or answered a re
 | An AOT cache trained on a joiner of this test | Halved the start, but 0, 3 and 52 errors. It also needs jars and a training run in every build |
 | Move at most one replica of a range at a time | Not built: with a node killed, a quorum needs the new replica all the same |
 
-The test had turned the warm-up off, as all integration tests do. It now leaves it on, which only affects the joiners.
+The test had turned the warm-up off, as all integration tests do. Below eight processors it now leaves it on, which only
+affects the joiners. With more it keeps the cold join, because that is the harder case.
+
+Three clean runs were not the end. The next had 36 errors: the warm-up's client gave up after 3 s on two joiners, which
+then joined cold, and so early that the last joiner needed a second ring change. The client now outlasts the server's
+timeouts, and the wait for further joiners starts over with each one that serves. Of seven runs after that, one failed two reads:
+a joiner had not started its fill after 1.5 s and refused them, although they had 2 s. It now waits for 2 s, and eight runs of eight passed.
 
 One kind of error was no timeout. A few writes failed after 90 ms with "has not caught up", naming an old replica. It had
 admitted the write, lost the range in a cutover during the sync, and refused. With a replica killed, that refusal left no
