@@ -9,8 +9,8 @@ import dev.tutti.server.api.MemberStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** A command that makes a node leave the cluster, and follows the move of its ranges. */
@@ -28,43 +28,48 @@ abstract class DepartureCommand extends AdminCommand {
         ClusterStatus status = client.call(AdminEndpoint.STATUS);
         List<String> addresses = startDepartures(client, status);
         output.println("Moving the ranges of " + String.join(", ", addresses) + " to the other nodes.");
-        if (returnsEarly) {
-            return;
-        }
-        for (String address : addresses) {
-            status = waitForDeparture(status, address, output);
+        if (!returnsEarly) {
+            waitForDepartures(status, addresses, output);
         }
     }
 
-    /** Returns the first status without address. */
-    private ClusterStatus waitForDeparture(ClusterStatus initialStatus, String address, PrintWriter output)
+    private void waitForDepartures(ClusterStatus initialStatus, List<String> addresses, PrintWriter output)
             throws IOException, InterruptedException {
         ClusterStatus status = initialStatus;
         String lastProgress = "";
-        boolean wasDeparting = false;
-        for (Optional<MemberStatus> node = Statuses.findNode(status, address);
-                node.isPresent();
-                node = Statuses.findNode(status, address)) {
-            if (wasDeparting && Statuses.isSettled(node.get())) {
-                throw new CommandException("the departure of " + address + " was cancelled");
+        // A node may be settled only because the status precedes its departure.
+        var startedAddresses = new HashSet<String>();
+        for (List<MemberStatus> nodes = findNodes(status, addresses);
+                !nodes.isEmpty();
+                nodes = findNodes(status, addresses)) {
+            for (MemberStatus node : nodes) {
+                if (!Statuses.isSettled(node)) {
+                    startedAddresses.add(node.address());
+                } else if (startedAddresses.contains(node.address())) {
+                    throw new CommandException("the departure of " + node.address() + " was cancelled");
+                }
             }
-            wasDeparting = !Statuses.isSettled(node.get());
             String progress = String.join("; ", StatusPrinter.describeMoves(status));
             if (!progress.isEmpty() && !progress.equals(lastProgress)) {
                 output.println("  " + progress);
                 lastProgress = progress;
             }
             Thread.sleep(POLL_INTERVAL);
-            status = fetchNewerStatus(status, address);
+            status = fetchNewerStatus(status, addresses);
         }
-        output.println(address + " has left the cluster.");
-        return status;
+        addresses.forEach(address -> output.println(address + " has left the cluster."));
     }
 
-    /** Asks the remaining nodes, since the departing one stops, and never goes back to an older epoch. */
-    private ClusterStatus fetchNewerStatus(ClusterStatus previous, String departingAddress) throws IOException {
+    private static List<MemberStatus> findNodes(ClusterStatus status, List<String> addresses) {
+        return status.nodes().stream()
+                .filter(node -> addresses.contains(node.address()))
+                .toList();
+    }
+
+    /** Asks the remaining nodes, since the departing ones stop, and never goes back to an older epoch. */
+    private ClusterStatus fetchNewerStatus(ClusterStatus previous, List<String> departingAddresses) throws IOException {
         List<String> hosts = previous.nodes().stream()
-                .filter(node -> node.isUp() && !node.address().equals(departingAddress))
+                .filter(node -> node.isUp() && !departingAddresses.contains(node.address()))
                 .map(MemberStatus::address)
                 .toList();
         for (String host : hosts) {
