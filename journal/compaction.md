@@ -40,6 +40,25 @@ already exclude most small files and the partition cache absorbs the partitions 
 The price is space: a compaction needs room for its whole output, up to one shard's size. Runs of bounded files would remove
 that, and were not built.
 
+## Amplification under overwrites
+
+A sustained uniform load took 2.4 blocks per read, and the comparison above had hardly any overwrites. It was repeated with
+3 million uniform overwrites of 2.7 million rows, each followed by a point read, on a RAM disk; the arguments of `StorageBenchmark`
+were `DIRECTORY 30 60000 20 60000 overwrite`. A third rule lies between the two: at least two files, ratio 2.5. It was added in
+4b96c1f and removed in 82b1e69. Three runs each:
+
+| | Size-tiered | Pairs | Leveled |
+|---|---|---|---|
+| Times a flushed byte is written | 3.5, 3.5, 3.4 | 5.5, 6.3, 6.1 | 10.6, 10.5, 10.6 |
+| Blocks per cache miss | 3.39, 3.44, 3.41 | 3.11, 3.09, 3.04 | 2.89, 2.96, 2.95 |
+| Space over live data, mean | 1.32, 1.32, 1.32 | 1.28, 1.26, 1.26 | 1.19, 1.20, 1.19 |
+| The same, greatest sample | 1.60, 1.60, 1.63 | 1.58, 1.55, 1.55 | 1.28, 1.31, 1.31 |
+| CPU µs per write and read, all threads, busy processors | 41, 38, 37 | 34, 38, 35 | 43, 41, 41 |
+
+The guess that leveling would bring reads near one block was wrong. A partition whose rows are overwritten one at a time is in every
+level as it is in every tier. Leveling saves 14% of the blocks for three times the writes, and pairs 10% for 1.7 times. CPU is about
+even at this size, and the cost of rewriting grows with the data, so size tiers stay.
+
 ## Debt under a bulk load
 
 Loading `zolt` rows into one node with a 256 MiB heap, on busy processors, left 73 files after 160 s, and rising. The

@@ -40,3 +40,37 @@ together; `ThrottlingTest` and `AdmissionQueueTest` hold them separately.
 A profile of reads behind range tombstones spent 11% in growing buffers. The tombstones were not the cause: a block ended
 only after it reached 4 KiB, so a small partition shared its block with the 1 MiB value after it. A large row now starts
 a block, and a point read no longer looks at the block after its row.
+
+## The cost of large values
+
+Profiles of values of 64 KiB and 1 MiB had no dominant frame: about 25 copies of 1 to 4% each, XXH3 at 6% of a write and 20% of a
+read, and system calls. Server CPU in µs at QUORUM, three nodes on four busy CPUs; old and new ran alternately.
+
+| Case | Before | After | Cassandra's best | Changes, and one run of each step |
+|---|---|---|---|---|
+| Read 1 MiB | 6,038, 4,094, 3,449 | 3,036, 2,193, 2,015 | 9,405 | On the loop: 7,143 to 2,504. Cached: 1,752 |
+| Read 64 KiB | 384, 211, 198 | 251, 358, 236 | 1,039 | Cached |
+| Read a title beside 64 KiB | 125, 105, 103 | 21, 18, 14 | 193 | Value left out, and cached; measured only together |
+| Scan 200 such titles | 98,235, 57,625, 61,688 | 1,010, 843, 800 | 13,119 | Listing many ranges: 43,740. The rest as above |
+| Add to a set of 5,000 to 10,000 | 504, 478, 537 | 290, 258, 255 | 1,197 | Runs of elements copied as bytes |
+| Insert 64 KiB | 1,352, 1,120, 994 | 1,271, 1,036, 1,137 | 2,272 | Fewer copies |
+| Insert 1 MiB | 17,813, 14,755, 14,656 | 16,965, 14,660, 12,740 | 14,685 | Fewer copies |
+
+Those runs were short, and the client limited them. After a warm-up of 8 s and with 48 requests in flight, a read of 64 KiB went from
+200, 167 and 238 µs to 120, 173 and 144, and an insert from 861, 861 and 929 to 784, 809 and 851. `zolt` at saturation took 25.1, 23.5
+and 25.5 µs before all these changes and 15.5, 22.8 and 27.1 after, which shows only the machine's noise.
+
+**Reading on the loop.** A block above 256 KiB went to a read thread. The coordinator then had no hash yet when it asked the
+second replica, which sent the whole value, and the thread's buffers were allocated again for each read. Blocks up to 2 MiB are now
+copied from the page cache on the loop. A read that needs the disk still moves the value twice; a digest request would avoid
+that, but adds a state to the quorum logic, and was not built.
+
+**Unselected values.** Dropping an unselected atom would make its row vanish if it is the only one, and hide a difference from
+read repair. The atom therefore stays with an empty value. The block must still be loaded: only a format that stores large values
+apart would avoid that.
+
+**Writes: a miss.** The memtable and merges no longer copy a large row that supersedes another, buffers are not released between
+large messages, the log keeps four spare frames, and the ASCII test reads words. The profile had put these at a fifth of the cost.
+The alternating runs show 8% at most. Of what remains, system calls are 30%, flushes and compactions 26% with their
+own system calls, and the rest is copies between heap arrays and direct buffers. Three times Cassandra needs values that stay in
+reference-counted buffers from socket to log, and that compaction does not rewrite: a redesign, which was not tried.
