@@ -88,9 +88,10 @@ class ShellTest {
                         "UPDATE test.covers SET images[?] = ? WHERE id = 1", index, ByteBuffer.allocate(1 << 20));
             }
         }
-        String select = "SELECT id FROM test.covers WHERE id = 1";
+        String select = "SELECT id, images FROM test.covers WHERE id = 1";
 
         cluster.runCql(select).assertFailure("63 MiB");
+        cluster.runCql("SELECT id FROM test.covers WHERE id = 1").assertSuccess("(1 row)");
         cluster.runCql("DELETE FROM test.covers WHERE id = 1; " + select).assertSuccess("(0 rows)");
     }
 
