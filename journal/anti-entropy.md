@@ -101,11 +101,33 @@ later profile is of a catch-up at 70,000/s. The changes were measured together, 
 | Read repairs of hot partitions were 9% of the loop | See [read-repair.md](read-repair.md) | 32 repairs in a catch-up |
 
 Starting a pull of 512 ranges still takes about 1 ms, some 25 times per catch-up, because that code is cold. The publication
-of durable stamps and the status are still single passes, over the replicas only. No maximum task length was measured.
+of durable stamps took 180 µs at the median and 940 at the 90th percentile, and is now sliced too. The status is still one pass.
 
 Two more limits were in the scheduler and in compaction; see [background-scheduler.md](background-scheduler.md). What
 remains per row is 0.37 µs at the receiver, over half of it LZ4. Copying compressed blocks would remove most of that, but
 needs a source file that requires no merge and no filter, and was not tried.
+
+## Where a fill's time goes
+
+Profiles of a fourth node's fill of 2 GB, and of one of its sources, at 20,000 to 30,000 operations/s on a busy host:
+
+| Receiver | Share | Source | Share |
+|---|---|---|---|
+| Compressing file blocks | 35% | Scanning and merging | 46% |
+| The file's summary | 19% | Compressing pages | 39% |
+| Writing | 12% | Hashing rows | 9% |
+| Decompressing pages | 10% | | |
+
+| Finding | Change | Afterwards |
+|---|---|---|
+| Batches of a million rows became files of 37 MB, which were merged at 24: 1.7 of 2.2 GB were written twice | Batches grow to a quarter of what has arrived (91abb5e) | 2 GB need no merge, and 216 million rows left 16 files. A fill of 4 GB by four pulls apparently still began one |
+| 100 read repairs a second went into the new node. One late answer of a retained replica had sent reads to it | Joining and leaving replicas rank below a slow one (c6c7ee0) | Not counted again; p99 did not visibly change |
+| A snapshot's source tested every atom against a bound of zero: a ninth of its time | No bound is passed | Not measured apart |
+
+The rate did not rise measurably: 55 to 95 MB/s, against 45 to 130 in runs before, in which the growth of the directory also
+counted the merge. The guess was that wasted work limited it. More likely the scheduler does: the receiver's background
+threads used 0.4 to 0.7 CPUs, and a cold JVM's requests are slow with or without them. That was not isolated. Sending compressed
+blocks as they are would cut the CPU time at both ends by more than half, and is still untried.
 
 ## Reading behind tombstones
 
@@ -113,9 +135,9 @@ The first 50 live rows behind 100,000 deleted ones took 74 ms at the median: 25 
 examined rows. Tombstones that every replica has are omitted from the answer and cost no memory, so they now have their
 own limit of 131,072. The median is 13 ms.
 
-## Open: errors while a node joins
+## Errors while a node joins
 
-`tutti bench fill` fails requests for 5 to 10 s. The warm-up is sized by the node's load as a replica, but a joining node gets
+`tutti bench fill` failed requests for 5 to 10 s. The warm-up is sized by the node's load as a replica, but a joining node gets
 ranges only once it serves, so it opens its client port cold and takes its share of the clients at once. At 40,000
 operations/s on a busy host:
 
@@ -125,4 +147,4 @@ operations/s on a busy host:
 | Waiting 5 s for traffic, which cannot come | 4,400, mostly `ReadFailure` and `WriteFailure`; why these was not examined |
 | A full warm-up whenever a node joins a cluster that has tables | None, in one run; p99 still reached 370 ms, and the join took 33 s instead of 17 |
 
-The last variant was not adopted yet: it delays every join, and was found after the fault tests had run.
+The last variant was adopted, although it delays every join; see [warm-up.md](warm-up.md).

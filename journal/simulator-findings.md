@@ -75,6 +75,11 @@ the whole kind, an imported row that its source has lost, gave three more cases.
 | Let an import make all peers scan again | They scan above their complete stamp, which may have passed the row |
 | A random incarnation, and a count of its changes | Chosen. A pull is valid while the count stands, so a late message can only cost a retry. For the third case the receiver also logs the source's position before the rows |
 
+The simulator gained a fault for this: a node keeps its writes to itself, its pages are delayed by most of their timeout, and
+it is then rolled back or damaged. It found the bug of the totals above, and caught the removal of the witness at seed 3,628.
+Removing only the check of the incarnation passed 2,500 seeds. The witness still refuses the rows of an earlier start, and
+after damage the late page must hold whole partitions and go to the log, which most layouts make rare.
+
 ## Errors of the simulator itself
 
 | Failure | Cause | Change |
