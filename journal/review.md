@@ -57,6 +57,7 @@ simulator's own code, the ANTLR grammar and `bench breadth`. Each bug has a test
 |---|---|
 | A scan or large write took its time from the clock, waited in a queue of its home shard, and only then had the clock checked. A clock that was an hour ahead and had been corrected meanwhile passed, and rows expired early | `ShardRouter` checks the clock before any queue. `WrongClockTest` |
 | A node replaced at a new address was probed at its old one for ever | Probes stop for an endpoint that no member has. `UnresponsivePeerTest` |
+| `tutti decommission` with several nodes never returned if a later one was cancelled while the first was leaving | It watches all at once. `DecommissionCommandTest` |
 | A history event repeated the fields of its request; one read callback existed three times, and the purge time twice | Shared. `HistoryFileTest` holds the file's format |
 
 A duplicate detector reported 305 pairs, of which 302 matched in shape only. The first 200 were opened; most are runs of
@@ -72,5 +73,6 @@ fields, constructors or options. `bench` keeps its own TLS setup, because it sha
 | `TransferTest` | A signature, and one more case | As strict |
 | `PacedSchedulerTest` | The bound rose from 1.05 to 1.5 times the least share | **Weaker; tightened.** The old bound contradicted the pacer's design, but the mean share is predictable, and is now held within 5% |
 | `RingChangeTest` (integration) | Joiners warm up, for up to 90 s | **Weaker; partly restored.** Its assertions are unchanged, but a cold joiner is the harder case. It stays cold on eight or more processors, and passed so in three of three runs on six |
+| `ShellTest` | The read that must exceed the row size limit now selects the large column | Stricter. A read of the key alone no longer carries that column, and must now succeed |
 | `PlacementTest`, `DriverRingTest`, `RowMergerTest`, `ModelRun`, the simulator's faults | More cases | Stricter |
 | `RecentWritesTest`, `RollbackTest`, `ListingTest`, fixtures, subnets and forks | Signatures and setup | No assertion or limit changed |
