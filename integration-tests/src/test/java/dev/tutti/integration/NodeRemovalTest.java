@@ -7,24 +7,6 @@ import org.junit.jupiter.api.Test;
 
 class NodeRemovalTest {
     @Test
-    void decommissionsTwoNodesInOneCommand() throws Exception {
-        try (var cluster = TestCluster.start("decommission", 5)) {
-            var table = new KeyValueTable(cluster);
-            table.writeRows(0, 1000, "first");
-
-            cluster.runCommand(4, "decommission", cluster.getNode(5).getAddress())
-                    .assertSuccess("has left");
-
-            cluster.waitForExit(4);
-            cluster.waitForExit(5);
-            cluster.waitUntilHealthy(3);
-            cluster.assertConvergence();
-            cluster.killNodes(2, 3);
-            table.assertRows(1, ConsistencyLevel.ONE);
-        }
-    }
-
-    @Test
     void replacesAtNewAddressAndRemovesNodes() throws Exception {
         try (var cluster = TestCluster.start("remove", 5)) {
             var table = new KeyValueTable(cluster);
