@@ -24,6 +24,8 @@ check was run by an operator who read the mission and `docs/`, but not the serve
 | LIMIT, paging, reversed reads and scans are right when replicas differ | Guarantees, CQL | From run 4: all checks, for each partition that they cover |
 | Elements of collections resolve like cells | Guarantees | From run 4: a map element must equal the cell written with it |
 | A full disk or overload costs a refusal only | Guarantees, runbook | From run 4: `REFUSED_WRITE_VISIBLE` and the other checks |
+| Identical concurrent reads and full scans see every earlier QUORUM write | Guarantees | From run 6: all checks, on the patterns `HOT_PARTITION` and `FULL_SCAN` |
+| A move continues after a crash of either end, and fails no request by itself | Operations | From run 6: each error's time, against the times of the kills |
 | Any node accepts any request with a rack down | Mission | Error counts per window |
 | Moves finish and copies converge once faults end | Guarantees | `tutti status`, `tutti verify` |
 
@@ -162,6 +164,75 @@ through replicas to which it had no connection. It now skips those.
 | `tutti status` counts rows with an unexpired TTL as tombstones | 197,000 per rack remained after the load. Two such rows on an idle cluster show as 2, while real tombstones fall to 0 |
 
 Not covered: failed syncs, corrupt blocks, expiry itself, TRUNCATE, snapshots, TLS, and data larger than memory.
+
+## Run 6: commit 301b17a
+
+Coordinators had begun to coalesce identical reads and to list several ranges at once, and transfers and cutovers had
+changed. The recorder got two patterns for this. As a control, a `HOT_PARTITION` history from loopback was rewritten as
+if each read had shared the result of one already in flight; the checker then reported stale reads and undone deletes.
+
+### Faults at saturation
+
+The plan, loads and seeds are those of run 5. Each client adds `same` (`HOT_PARTITION`, 5,000 operations/s) and `scan`
+(`FULL_SCAN`, 300). Before the first fault the cluster served about 50,000 operations/s.
+
+| Load | Events | Succeeded | Acknowledged writes | Wrong answers |
+|---|---|---|---|---|
+| `intact` | 1,233,328 | 954,961 | 342,216 | 0 |
+| `whole` | 2,711,908 | 2,360,313 | 737,102 | 0 |
+| `hot` | 6,708,521 | 5,987,238 | 2,017,382 | 0 |
+| `same` | 5,625,979 | 5,002,166 | 503,088 | 0 |
+| `scan` | 1,611,067 | 1,362,895 | 152,556 | 0 |
+| `burst` | 699,613 | 659,915 | 324,472 | 0 |
+| `zolt` | | about 12,100,000 | | 0 |
+
+No safety promise was broken. `tutti verify` found 880,691 rows identical and no tombstone remained. The isolated client
+succeeded in 2,635 events of `intact` at ONE and none at another level. Outages were judged from the end of their step,
+without a margin. The old disk was detected, and no node logged an error; the destroyed machine's log was lost with it.
+
+| Fault | Failed QUORUM requests of `hot`, `same` and `scan`, of about 15,000 a second |
+|---|---|
+| Power loss of one node; empty disk; old disk | 22 to 39 each, all on closed connections |
+| Power loss of a rack | 1,445, all on closed connections |
+| Power loss of all nodes | All, until the first ports reopened 20 s after the start command; then `ReadFailure` for 12 s. The last port took 42 s |
+| Partitioned rack | None on the majority side. 261 `Overloaded` just after the heal |
+| One-way partition | About 1,600 timeouts and `Unavailable` |
+| No majority anywhere | All: timeouts and `Overloaded` for up to 6 s, otherwise `Unavailable` |
+| Paused rack | 377 driver timeouts, and 157 failures as it resumed |
+| Two wrong clocks during a change of replication factor | 92 failures, as the clocks jumped |
+| One wrong clock; lossy network with a full disk; joins; decommission | None |
+| `burst` | 5 `Overloaded`; `burst` itself got 36,077 |
+| Destroyed machine | 824 timeouts over 40 s, 760 of them scans. Probably the driver keeps choosing a silent node for requests without a routing key |
+
+### Ring changes at a fixed rate
+
+At saturation, and between other faults, an error cannot be attributed to a move. A second cluster of four-core machines
+therefore ran 14,300 operations/s at QUORUM on 2.9 million rows: `zolt` at 8,000, `MIXED` and `HOT_PARTITION` at 3,000
+each, and `FULL_SCAN` at 300. Joiners used the default warm-up.
+
+| Change | SIGKILL | Ranges moved for | Errors |
+|---|---|---|---|
+| 6 to 12 nodes at once | | 6 s | 0 |
+| 12 to 6 at once | | 7 s | 0 |
+| 6 to 12 | A source and a receiver of one rack, 2 s into the move | 19 s | 26 |
+| `--replace-address` | The old node; then the new one, before its ranges were ready | | 9 at the first kill |
+| The six founders leave | A source and a receiver of one rack, during the move | 24 s | 39 |
+
+All 74 errors, of 7.3 million requests, were closed connections at the moment of a kill. There was no wrong answer in
+4,684,139 recorded events (1,036,287 acknowledged writes) or in `zolt`, and 2,865,300 rows ended identical. The worst p99
+of `zolt` in a 2 s window was 193 ms, and the median 16 ms.
+
+A rehearsal on loopback ran `tutti verify` before its last move had ended, with 42 s of repair lag, and found 169
+differences, as the runbook predicts. They were gone after the move, and the real run waited for convergence.
+
+### Large values that a read does not select
+
+These were checked on three loopback nodes only, with hints off and an uncommitted edit of the recorder: each write of
+`b` also set a blob of up to 16 KiB, which only reads of whole partitions selected and compared. One run had four kills
+and one had five pauses, with 786 read repairs. Their 202,002 events held no wrong answer, and copies ended identical.
+
+Not covered: failed syncs, corrupt blocks, expiry itself, TRUNCATE, snapshots, TLS, data larger than memory, and drivers
+other than Java's. The record does not show how many reads the coordinators coalesced.
 
 ## Review of changed tests
 
