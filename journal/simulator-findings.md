@@ -36,6 +36,7 @@ With a growing young generation a sixth of the CPU time went to page faults, so 
 | `no progress`, 1 in 100,000 | A disk restored from an old copy held a witness of a start that its peer had since lost in a rollback of its own. It fenced that healthy peer, and a range with two replicas was left without a whole one | A shard that finds a rollback starts its history anew, numbered above the lost starts; see below |
 | `no progress`, 1 in 100,000 | A node was admitted a second time after its decommission, apparently by a request that had waited at a paused seed. That leaves a member without ranges or a process, for `remove-node` to clear | The seed has the joiner confirm that it still waits, and proposes the join only if no node admitted since then has departed. Skipping joins among the recent entries did not prevent it, and remembering former disks would grow the metadata forever |
 | `no progress`, 1 in 30,000 | A decommission while two of four nodes were down left a single acceptor, to keep a live majority. The loss of its disk then stopped every change | Leaving acceptors stay in office when needed, and two live nodes take a third that is down |
+| `no progress`, seeds 9019438 and 9070868 | `ADMITTED` nodes did not count as acceptor candidates, since that state was added. A decommission that left two placeable nodes and a joiner reduced three acceptors to one, whose disk had just been erased | `ADMITTED` nodes fill the acceptors up to three. They never increase the count from one, because they may not have started |
 | `copies differ below the watermark`, 1 in 170,000 | A transfer's rows were delayed for seconds. Meanwhile their source, the only holder of an unacknowledged write, was rolled back and rebuilt. The receiver then imported a write that no round would spread | A receiver refuses rows once their source's incarnation has changed; see below |
 | `copies differ below the watermark`, 1 in 5,000 once damage followed writes that only one replica had | A replica admitted a write, lost it to damage and pulled its peers, which had not received it yet. When one of them admitted it late, their totals were equal, since the rebuild had kept the lost write's hash. It first looked like a catch of a removed safeguard, until the seed was replayed with that in place | Only pulls advance a link until the seal has passed the writes from before the loss. A failed sync, and a range that returns after its discard, had the same gap. `RebuildTest` |
 | Reasoning about a failed seed | Two nodes that had missed their removal saw each other alive, and so never asked their seeds | A node asks whenever it sees no live majority of acceptors |

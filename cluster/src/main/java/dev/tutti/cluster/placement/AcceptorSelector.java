@@ -21,13 +21,34 @@ public final class AcceptorSelector {
     /** Returns node ids in ascending order. */
     public static List<Integer> selectAcceptors(
             Collection<NodeInfo> members, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
-        List<NodeInfo> candidates =
-                members.stream().filter(node -> node.state().isPlaceable()).toList();
+        List<NodeInfo> candidates = listCandidates(members, incumbentIds, isDown);
         List<NodeInfo> selected = selectAmong(candidates, incumbentIds, isDown);
         if (2 * selected.stream().filter(isDown).count() > selected.size()) {
-            selected = selectLiveMajority(members, selected, incumbentIds, isDown);
+            selected = selectLiveMajority(members, candidates, selected, incumbentIds, isDown);
         }
         return selected.stream().map(NodeInfo::id).sorted().toList();
+    }
+
+    /**
+     * Returns the placeable members, and as many ADMITTED ones as it takes to keep three acceptors. ADMITTED members may
+     * not have started yet, so they never increase the acceptor count from one.
+     */
+    private static List<NodeInfo> listCandidates(
+            Collection<NodeInfo> members, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
+        List<NodeInfo> placeableNodes =
+                members.stream().filter(node -> node.state().isPlaceable()).toList();
+        if (placeableNodes.size() >= SMALL_COUNT || incumbentIds.size() < SMALL_COUNT) {
+            return placeableNodes;
+        }
+        Stream<NodeInfo> admittedNodes = members.stream()
+                .filter(node -> node.state() == NodeState.ADMITTED)
+                .sorted(Comparator.<NodeInfo, Boolean>comparing(isDown::test)
+                        .thenComparing(node -> !incumbentIds.contains(node.id()))
+                        .thenComparingInt(NodeInfo::id));
+        List<NodeInfo> candidates = Stream.concat(placeableNodes.stream(), admittedNodes)
+                .limit(SMALL_COUNT)
+                .toList();
+        return candidates.size() == SMALL_COUNT ? candidates : placeableNodes;
     }
 
     /**
@@ -36,11 +57,13 @@ public final class AcceptorSelector {
      */
     private static List<NodeInfo> selectLiveMajority(
             Collection<NodeInfo> members,
+            List<NodeInfo> candidates,
             List<NodeInfo> preferred,
             List<Integer> incumbentIds,
             Predicate<NodeInfo> isDown) {
         List<NodeInfo> liveNodes = members.stream()
                 .filter(node -> node.state().isPlaceable()
+                        || (node.state() == NodeState.ADMITTED && candidates.contains(node))
                         || (node.state() == NodeState.LEAVING && incumbentIds.contains(node.id())))
                 .filter(isDown.negate())
                 .toList();

@@ -147,6 +147,35 @@ class RingChangeTest {
     }
 
     @Test
+    void keepsThreeAcceptorsWhenThirdStayingMemberIsAdmitted() {
+        ClusterMetadata admitted = apply(apply(createCluster(16, 1, 1, 1), createKeyspace("music", 2)), JOIN);
+
+        ClusterMetadata leaving = apply(admitted, new RingChange.Decommission(3));
+
+        assertThat(leaving.requireNode(4).state()).isEqualTo(NodeState.ADMITTED);
+        assertThat(leaving.getAcceptorIds()).containsExactly(1, 2, 4);
+        assertThat(completeMoves(leaving).getAcceptorIds()).containsExactly(1, 2, 4);
+    }
+
+    @Test
+    void keepsLeavingAcceptorWhileAdmittedOneAndAnotherAreDown() {
+        ClusterMetadata admitted = apply(apply(createCluster(16, 1, 1, 1), createKeyspace("music", 2)), JOIN);
+
+        ClusterMetadata leaving = applyWithDownNodes(admitted, List.of(2, 4), new RingChange.Decommission(3));
+
+        assertThat(leaving.getAcceptorIds()).hasSize(3).contains(1, 3);
+    }
+
+    @Test
+    void keepsSingleAcceptorUntilJoinersAreActivated() {
+        ClusterMetadata single = apply(createCluster(16, 1), createKeyspace("music", 1));
+
+        ClusterMetadata admitted = apply(single, JOIN, new RingChange.Join(createCandidate(JOINER_ID + 1, 0)));
+
+        assertThat(admitted.getAcceptorIds()).containsExactly(1);
+    }
+
+    @Test
     void refusesToLeaveTooFewCopies() {
         ClusterMetadata three = apply(createCluster(16, 1, 1, 1), createKeyspace("music", 3));
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Futures;
@@ -55,6 +57,30 @@ class RingChangeTest {
         scenario.resumeHints();
         scenario.converge();
         keys.forEach(key -> assertThat(scenario.getCopy(joiner, key)).containsExactly(1));
+    }
+
+    /** Seeds 9019438 and 9070868: the decommission left one acceptor, although three members stayed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void replacesLostDiskAfterDecommissionWhileJoinerIsAdmitted(int lostNodeIndex) {
+        var scenario = new Scenario(1, 3, 2);
+        List<PartitionKey> keys = writeKeys(scenario);
+        SimulatedNode lost = scenario.getNode(lostNodeIndex);
+        SimulatedNode departing = scenario.getNode(2);
+        SimulatedNode joiner = scenario.cluster.addNode(departing.getRack());
+        joiner.start();
+        scenario.simulation.runUntil(joiner::isServing);
+        scenario.pauseRepair();
+        scenario.cluster.apply(new RingChange.Decommission(departing.getNodeId()));
+        assertThat(joiner.findMember()).extracting(NodeInfo::state).isEqualTo(NodeState.ADMITTED);
+
+        lost.getMachine().losePower();
+        lost.getMachine().getDisk().erase();
+        lost.setReplacedAddress(lost.getAddress());
+        lost.start();
+
+        scenario.converge();
+        keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
     }
 
     /** CASSANDRA-2434. */
