@@ -205,6 +205,12 @@ public final class SimulatedCluster {
             return Optional.of("metadata is stale at " + node);
         }
         for (int shard = 0; shard < node.getShardCount(); shard++) {
+            // A shard adopts its node's epoch in a later task, and ReplicaInspector skips the node until then.
+            long shardEpoch =
+                    node.getDataNode().getShard(shard).metadata().get().getEpoch();
+            if (shardEpoch < getLatestMetadata().getEpoch()) {
+                return Optional.of("metadata is stale at " + node + "#" + shard);
+            }
             ConvergenceStatus status =
                     node.getDataNode().getShard(shard).convergence().getStatus();
             if (!status.unreadyRanges().isEmpty() || status.minWatermarkMicros() < minWatermarkMicros) {
