@@ -74,3 +74,11 @@ large messages, the log keeps four spare frames, and the ASCII test reads words.
 The alternating runs show 8% at most. Of what remains, system calls are 30%, flushes and compactions 26% with their
 own system calls, and the rest is copies between heap arrays and direct buffers. Three times Cassandra needs values that stay in
 reference-counted buffers from socket to log, and that compaction does not rewrite: a redesign, which was not tried.
+
+## A huge row's buffers outlived its read
+
+A test node with 768 MiB of heap ran out of memory on its second read of a 64 MiB row. The row compressed to 250 KB, so the loop
+read and merged it itself, and its reader kept 400 MB of buffers for good. The loop now leaves blocks above 2 MiB to a read
+thread and replaces a reader that has grown, and buffers above 8 MiB grow by an eighth instead of doubling. Six such reads then
+passed in three runs of three, against none, and under 20 MB of arrays stayed. With 18 such nodes on one machine, two of three still ran
+out, probably where a read met a compaction of the same row: nothing bounds the memory of both together.

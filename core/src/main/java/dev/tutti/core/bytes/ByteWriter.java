@@ -9,6 +9,11 @@ public final class ByteWriter {
     private static final int MAX_BRIEFLY_RETAINED_CAPACITY = 5 << 20;
     private static final int MAX_SMALL_USE_COUNT = 32;
 
+    /** A huge row passes through several buffers at once, so above this they grow by a part of their content. */
+    private static final int MAX_DOUBLED_CAPACITY = 8 << 20;
+
+    private static final int LARGE_SPARE_DIVISOR = 8;
+
     private byte[] array;
     private int length;
     private int smallUseCount;
@@ -60,10 +65,17 @@ public final class ByteWriter {
     public int reserve(int byteCount) {
         int offset = length;
         if (byteCount > array.length - offset) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(offset, byteCount), array.length * 2));
+            growArray(Math.addExact(offset, byteCount));
         }
         length = offset + byteCount;
         return offset;
+    }
+
+    private void growArray(int minCapacity) {
+        int capacity = minCapacity > MAX_DOUBLED_CAPACITY
+                ? Math.addExact(minCapacity, minCapacity / LARGE_SPARE_DIVISOR)
+                : Math.max(minCapacity, array.length * 2);
+        array = Arrays.copyOf(array, capacity);
     }
 
     public ByteWriter writeByte(int value) {

@@ -54,7 +54,7 @@ final class BlockCodec {
                 || Bytes.getInt(array, start) != computeChecksum(array, start, blockLength, fileId, fileOffset)) {
             throw new MalformedDataException("checksum mismatch");
         }
-        int length = Bytes.getInt(array, start + Integer.BYTES);
+        int length = getContentLength(array, start);
         int storedLength = blockLength - HEADER_BYTES;
         if (length < storedLength || length > (long) storedLength * MAX_COMPRESSION_RATIO) {
             throw new MalformedDataException("content length " + length + " in " + storedLength + " stored bytes");
@@ -70,6 +70,11 @@ final class BlockCodec {
         } catch (LZ4Exception e) {
             throw new MalformedDataException("invalid LZ4 data", e);
         }
+    }
+
+    /** The length is not verified before {@link #decode}. */
+    static int getContentLength(byte[] array, int start) {
+        return Bytes.getInt(array, start + Integer.BYTES);
     }
 
     private static int computeChecksum(byte[] array, int start, int blockLength, long fileId, long fileOffset) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class BlockReader {
     private static final long NONE = -1;
 
+    /** A short block may decompress to a huge row, which would hold the loop for milliseconds. */
+    private static final int MAX_LOOP_CONTENT_BYTES = 2 << 20;
+
     private final @Nullable BlockCache loopCache;
     private final ByteWriter content = new ByteWriter();
     private long contentFileId = NONE;
@@ -113,6 +116,11 @@ final class BlockReader {
             storedOffset = offset;
         }
         int start = (int) (offset - storedOffset);
+        if (loopCache != null
+                && index.getBlockLength(entry) >= BlockCodec.HEADER_BYTES
+                && BlockCodec.getContentLength(stored.array(), start) > MAX_LOOP_CONTENT_BYTES) {
+            throw new WouldBlockException();
+        }
         BlockCodec.decode(stored.array(), start, index.getBlockLength(entry), file.getId(), offset, target);
     }
 

@@ -98,7 +98,8 @@ final class PartitionReader {
 
     /** Returns the memory that this reader keeps for blocks and for its result. */
     long getBufferBytes() {
-        long bufferBytes = builder.getBufferBytes() + (newSummary == null ? 0 : newSummary.getSizeBytes());
+        long bufferBytes =
+                builder.getBufferBytes() + rows.getBufferBytes() + (newSummary == null ? 0 : newSummary.getSizeBytes());
         for (int index = 0; index < openers.size(); index++) {
             bufferBytes += openers.get(index).getBufferBytes();
         }

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadService {
     private static final int MAX_PENDING_DISK_READ_COUNT = 1024;
+
+    /** A reader that a huge row has grown beyond this is replaced, or it would keep that memory for good. */
+    private static final int MAX_LOOP_READER_BYTES = 32 << 20;
+
     private static final int MAX_IDLE_READER_COUNT = 64;
     private static final int MAX_IDLE_READER_BYTES = 96 << 10;
 
@@ -44,7 +48,7 @@ public final class ReadService {
     private final BlockCache blockCache;
     private final ReadLimits limits;
     private final ReadResultBuilder builder = new ReadResultBuilder();
-    private final PartitionReader loopReader;
+    private PartitionReader loopReader;
     private final RangeReader loopRangeReader;
     private final int rangeCount;
     private final ArrayDeque<PartitionReader> idleDiskReaders = new ArrayDeque<>();
@@ -124,17 +128,23 @@ public final class ReadService {
         View view = catalog.getView();
         List<RowChunks> memtables = snapshotMemtables(view, command.key());
         DeletionSummary summary = cache.getSummaries().find(command);
+        PartitionReader reader = loopReader;
         ReadResult result;
         try {
-            result = loopReader.read(command, memtables, view.files(), isKnownWide, summary);
+            result = reader.read(command, memtables, view.files(), isKnownWide, summary);
         } catch (WouldBlockException e) {
             readFromDisk(command, memtables, isKnownWide, summary, callback);
             return;
         } catch (DamagedBlockException e) {
             failRead(e, callback);
             return;
+        } finally {
+            if (reader.getBufferBytes() > MAX_LOOP_READER_BYTES) {
+                blockCount += reader.takeBlockCount();
+                loopReader = new PartitionReader(blockCache, limits);
+            }
         }
-        fillCache(loopReader, command.key());
+        fillCache(reader, command.key());
         callback.onResult(result);
     }
 

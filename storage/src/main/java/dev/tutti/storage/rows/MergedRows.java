@@ -86,6 +86,10 @@ public final class MergedRows implements RowIterator {
         return mergedRow;
     }
 
+    public long getBufferBytes() {
+        return (long) buffers[0].output().array().length + buffers[1].output().array().length;
+    }
+
     private void swapSources(int first, int second) {
         RowIterator source = sources[first];
         sources[first] = sources[second];
