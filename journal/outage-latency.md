@@ -102,3 +102,10 @@ catch-up would help its first window was not measured.
 The profile of a survivor's loop is flat. At 60,000 operations/s, sending is 29% of it, cache misses of the partition cache
 9%, applying writes 10% and prefetching 6%. Comparing a fingerprint of the whole partition before building a replica's answer
 would save about 3% by arithmetic, and was not built. Neither were full-data reads, since hashing is 1% of the loop.
+
+## Full runs after these changes
+
+On commit 3d1af4d, saturation rose to 275,000 to 307,000 operations/s against the baseline's 205,000 to 218,000, alternating.
+The earlier margin was 6%. The kill now passes up to 100,000 a second. The first window after the restart had a write p99 of
+5.7, 4.0, 5.4, 5.6 and 5.7 ms at 100,000, 85,000, 85,000, 70,000 and 55,000 a second. It does not depend on the rate, so
+a full loop is not its cause.
