@@ -81,6 +81,19 @@ it is then rolled back or damaged. It found the bug of the totals above, and cau
 Removing only the check of the incarnation passed 2,500 seeds. The witness still refuses the rows of an earlier start, and
 after damage the late page must hold whole partitions and go to the log, which most layouts make rare.
 
+## A rollback that takes an epoch
+
+Seed 9079951 failed with `copies differ below the watermark`. Nodes 2 and 3 adopted a higher replication factor and
+admitted a write, while node 1 stayed at the old epoch. Node 2's disk was then restored to that epoch too. It rebuilt from
+node 1 in the old replica set and raised its complete stamp past the write, which only node 3 still had. Pulls spread that
+stamp. In a script with the cutover done, a QUORUM read missed an acknowledged QUORUM write (`MetadataRollbackTest`).
+
+| Option | Why not |
+|---|---|
+| A rebuilding replica does not raise its complete stamp | It covers this seed only. The rebuild can end in the old replica set |
+| Peers witness the epoch | The peer that can be reached may have been cut off before that epoch |
+| Other acceptors confirm the epoch before the stamp rises or the rebuild ends | Chosen. The rebuild now also waits for those acceptors |
+
 ## Errors of the simulator itself
 
 | Failure | Cause | Change |

@@ -209,6 +209,11 @@ public final class ClusterMember implements ClusterService {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
+        return Futures.callOn(context.loop(), () -> acceptor.confirmLatestEpoch(epoch));
+    }
+
+    @Override
     public NodeStatus getNodeStatus(int nodeId) {
         return board.getStatus(nodeId);
     }

@@ -46,6 +46,12 @@ public interface ClusterService {
      */
     CompletableFuture<Void> waitUntilMajoritiesAdopt(int keyspaceId, long epoch);
 
+    /**
+     * Returns whether the other acceptors confirm that no epoch after this one was decided before the call. It does not
+     * rely on this node's disk. False if too few of them answer, or if epoch is not this node's latest.
+     */
+    CompletableFuture<Boolean> confirmLatestEpoch(long epoch);
+
     /** Returns DOWN for a node that is not a member. One array read. */
     NodeStatus getNodeStatus(int nodeId);
 

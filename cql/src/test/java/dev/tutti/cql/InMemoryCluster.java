@@ -71,6 +71,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
+        return CompletableFuture.completedFuture(epoch == getMetadata().getEpoch());
+    }
+
+    @Override
     public NodeStatus getNodeStatus(int nodeId) {
         return NodeStatus.SERVING;
     }

@@ -78,6 +78,28 @@ public final class Acceptor {
         return metadata.getAcceptorIds().contains(context.localNodeId()) && fence.isFenced(metadata.getEpoch() + 1);
     }
 
+    /** See {@link dev.tutti.cluster.ClusterService#confirmLatestEpoch}. */
+    public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
+        ClusterMetadata base = context.getMetadata();
+        if (base.getEpoch() != epoch) {
+            return CompletableFuture.completedFuture(false);
+        }
+        int localNodeId = context.localNodeId();
+        long peerCount =
+                base.getAcceptorIds().stream().filter(id -> id != localNodeId).count();
+        // This many peers include a member of every majority, other than this node.
+        long requiredCount = Math.min(peerCount, base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
+        return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
+            long responseCount = responses.stream()
+                    .filter(response -> response.acceptorId() != localNodeId)
+                    .count();
+            return responseCount >= requiredCount
+                    && responses.stream()
+                            .allMatch(response -> response.headEpoch() <= epoch
+                                    && response.vote().entry() == null);
+        });
+    }
+
     private CompletableFuture<VoteResponse> handleRequest(Endpoint sender, VoteRequest request) {
         if (request.acceptorId() != context.localNodeId()) {
             return MemberContext.refuse("the node has nodeId=" + context.localNodeId());

@@ -39,6 +39,11 @@ record BootHistory(List<Witness> boots) {
         return new BootHistory(List.of(new Witness(bootNumber, current.bootId(), current.position())));
     }
 
+    /** Returns whether this or an earlier start has detected a rollback. */
+    boolean hasRecordedRollback() {
+        return boots.getLast().bootNumber() >= ROLLBACK_BOOT_NUMBER_GAP;
+    }
+
     Witness createWitness(long durablePosition) {
         return boots.getLast().withPosition(durablePosition);
     }

@@ -277,6 +277,7 @@ public final class ConvergenceService implements Convergence {
         }
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
+        rollbacks.startEpochConfirmationIfNeeded();
         waiters.completeWaiters();
         readiness.reportFills();
         fillProgress.update(table, context.getNowNanos());

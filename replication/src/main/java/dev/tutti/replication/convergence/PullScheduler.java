@@ -263,7 +263,9 @@ final class PullScheduler {
             // The replica now has everything that the source had.
             link.replica.step = Step.ROUNDS;
             link.replica.completeStamp = Math.max(link.replica.completeStamp, response.completeStamps()[index]);
-            link.replica.advanceWatermarks(sealer.getDurableSeal());
+            if (!pullFactory.table().isAwaitingEpochConfirmation(link.replica)) {
+                link.replica.advanceWatermarks(sealer.getDurableSeal());
+            }
         }
     }
 

@@ -47,7 +47,7 @@ final class ReadinessTracker {
         long lastSuspicionNanos = table.getBootNanos();
         long requiredStamp = context.sealClock().getStampBound(lastSuspicionNanos);
         for (RangeReplica replica : candidates) {
-            if (replica.isSettled() || isAwaitingFill(replica)) {
+            if (replica.isSettled() || isAwaitingFill(replica) || table.isAwaitingEpochConfirmation(replica)) {
                 continue;
             }
             if (replica.suspicionNanos != lastSuspicionNanos) {
@@ -70,7 +70,7 @@ final class ReadinessTracker {
         var filled = new ArrayList<FillTask>();
         for (FillTask task : fillTasks) {
             RangeReplica replica = table.getReplica(task.keyspaceId(), task.range());
-            if (replica != null && isFilled(replica, task)) {
+            if (replica != null && !table.isAwaitingEpochConfirmation(replica) && isFilled(replica, task)) {
                 if (replica.phase == Phase.FILLING) {
                     replica.phase = Phase.WHOLE;
                     replica.confirmation = ReadReadiness.READY;

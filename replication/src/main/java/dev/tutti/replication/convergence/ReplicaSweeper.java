@@ -125,7 +125,9 @@ final class ReplicaSweeper {
             long lagStamp = sealer.getLagStamp();
             var pending = new ArrayList<RangeReplica>();
             for (RangeReplica replica : slice) {
-                replica.advanceWatermarks(sealer.getDurableSeal());
+                if (!table.isAwaitingEpochConfirmation(replica)) {
+                    replica.advanceWatermarks(sealer.getDurableSeal());
+                }
                 replica.keyspace.cacheSettled(replica);
                 if (replica.durableWatermark < lagStamp || !replica.isSettled()) {
                     recordLag(replica, lagStamp);

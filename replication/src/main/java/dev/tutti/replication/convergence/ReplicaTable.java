@@ -35,6 +35,7 @@ final class ReplicaTable {
     private List<KeyspaceReplicas> keyspaces = List.of();
     private List<RangeReplica> replicas = List.of();
     private long incarnation;
+    private boolean isEpochUnconfirmed;
 
     ReplicaTable(ConvergenceContext context) {
         this.context = context;
@@ -52,6 +53,23 @@ final class ReplicaTable {
      */
     long getIncarnation() {
         return incarnation;
+    }
+
+    /** Returns whether the disk may have lost an epoch that this shard had adopted; see {@link RollbackDetector}. */
+    boolean isEpochUnconfirmed() {
+        return isEpochUnconfirmed;
+    }
+
+    void setEpochUnconfirmed(boolean isEpochUnconfirmed) {
+        this.isEpochUnconfirmed = isEpochUnconfirmed;
+    }
+
+    /**
+     * Returns whether the replica must neither become whole nor derive its completeStamp from its links, because they
+     * may omit a member of a later replica set.
+     */
+    boolean isAwaitingEpochConfirmation(RangeReplica replica) {
+        return isEpochUnconfirmed && replica.phase != Phase.WHOLE;
     }
 
     long getBootNanos() {

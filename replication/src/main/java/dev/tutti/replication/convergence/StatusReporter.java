@@ -85,7 +85,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgre
         return TimeUnit.MICROSECONDS.toMillis(context.settings().getLagThresholdMicros());
     }
 
-    private static List<UnreadyRanges> listUnreadyRanges(KeyspaceReplicas keyspace, String keyspaceName) {
+    private List<UnreadyRanges> listUnreadyRanges(KeyspaceReplicas keyspace, String keyspaceName) {
         var countsByReason = new TreeMap<String, Integer>();
         for (RangeReplica replica : keyspace.isKnownAllSettled() ? List.<RangeReplica>of() : keyspace.getReplicas()) {
             if (replica.getReadReadiness() != ReadReadiness.READY) {
@@ -97,7 +97,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgre
                 .toList();
     }
 
-    private static String describeUnreadiness(RangeReplica replica) {
+    private String describeUnreadiness(RangeReplica replica) {
         List<String> unreachable = replica.links.stream()
                 .filter(link -> !link.peer.isReachable && !link.peer.isDeclaredDead)
                 .map(link -> link.peer.endpoint.address())
@@ -112,6 +112,9 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, FillProgre
             state = replica.confirmation == ReadReadiness.VOUCHED
                     ? "restarted, and vouched for by a peer"
                     : "restarted, and not confirmed by its peers yet";
+        }
+        if (table.isAwaitingEpochConfirmation(replica)) {
+            state += "; the metadata acceptors have not confirmed the epoch";
         }
         return unreachable.isEmpty() ? state : state + "; waiting for " + String.join(", ", unreachable);
     }

@@ -1,0 +1,88 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.workload.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A restored disk returns a replica to an earlier replica set, which the only other member of that set never left. */
+class MetadataRollbackTest {
+    private static final Duration REBUILD_DURATION = Duration.ofSeconds(10);
+
+    private final Scenario scenario = new Scenario(1, 3, 2);
+    private final SimulatedNode restored = scenario.getNode(0);
+    private final SimulatedNode newMember = scenario.getNode(1);
+    private final SimulatedNode stale = scenario.getNode(2);
+    private final PartitionKey key = IntStream.range(0, 100)
+            .mapToObj(scenario::createKey)
+            .filter(candidate -> !getReplicas(candidate).isMember(newMember.getNodeId()))
+            .findFirst()
+            .orElseThrow();
+
+    @Test
+    void repairsWriteThatOnlyNewMemberKept() {
+        rollBackAfterWriteToNewReplicaSet();
+
+        healCluster();
+
+        scenario.requireAllCopies(key, 1);
+    }
+
+    @Test
+    void refusesQuorumReadFromEarlierReplicaSet() {
+        rollBackAfterWriteToNewReplicaSet();
+
+        assertThat(scenario.simulation.await(new Client(scenario.cluster, stale, 0).read(key, ConsistencyLevel.QUORUM)))
+                .as("the response while the only holder of the write is down")
+                .isNull();
+
+        healCluster();
+        assertThat(scenario.readFrom(List.of(stale, restored), key)).containsExactly(1);
+    }
+
+    private void rollBackAfterWriteToNewReplicaSet() {
+        SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
+        scenario.converge();
+        long staleEpoch = stale.getMetadata().getEpoch();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.")
+                        && (message.sender().address().equals(stale.getAddress())
+                                || message.target().address().equals(stale.getAddress())));
+        var change = new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(3));
+        scenario.simulation.await(restored.call(node -> node.getCluster().propose(change)));
+        scenario.simulation.runFor(REBUILD_DURATION);
+        assertThat(getReplicas(key).current()).hasSize(3);
+        scenario.writeOnlyTo(List.of(restored, newMember), key, scenario.createValue(0, 1));
+
+        newMember.getMachine().losePower();
+        restored.getMachine().losePower();
+        restored.getMachine().getDisk().restore(image);
+        restored.start();
+        scenario.simulation.runFor(REBUILD_DURATION);
+        assertThat(stale.getMetadata().getEpoch()).isEqualTo(staleEpoch);
+        assertThat(restored.getMetadata().getEpoch()).isEqualTo(staleEpoch);
+    }
+
+    private void healCluster() {
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        newMember.start();
+        scenario.converge();
+    }
+
+    private ReplicaSet getReplicas(PartitionKey partition) {
+        int rangeCount = scenario.cluster.getLatestMetadata().getRangeCount();
+        return scenario.cluster.getKeyspace().replicaSets().get(Tokens.getRange(partition.token(), rangeCount));
+    }
+}
