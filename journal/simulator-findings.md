@@ -103,6 +103,7 @@ stamp. In a script with the cutover done, a QUORUM read missed an acknowledged Q
 | `no progress: nodes are not serving`, 1 in 20,000 | A joiner's only seed was decommissioned before admitting it | The supervisor restarts such a node with current seeds, as an operator must |
 | `no progress: nodes are not serving`, 1 in 30,000 | A decommissioned node had been kept from all later epochs until every node that it knew, and every seed, had left too. It stayed a joiner's only live seed | The supervisor restarts it with current seeds as well. Reaching it would need a durable list of former members |
 | `copies differ below the watermark`, seed 9061791 | A node had the cutover's epoch, but its shard had not yet adopted it. The cluster counted as settled, while the inspection skipped that node and took its copy for empty | The cluster is settled only once every shard has the latest epoch |
+| `MembershipException`, seed 9041202 | A decommissioned node was rightly refused by an epoch that no serving node had published yet, so the supervisor took the refusal for a fault | It judges that refusal once a serving node has the epoch |
 | Five ring scenarios, once joiners were admitted without ranges | They took a serving joiner for one whose ranges were moving | They wait for the move to begin |
 | The scenario of CASSANDRA-2434, once one acceptor collected fill reports | It stopped that acceptor when only it knew of the cutover, and allowed reads from just two nodes, which is no joint quorum | It waits until those two nodes know of the cutover |
 

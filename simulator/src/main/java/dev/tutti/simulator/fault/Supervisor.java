@@ -7,6 +7,8 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
     private static final long POLL_INTERVAL_NANOS = 50_000_000;
+    private static final Pattern EXCLUSION_EPOCH = Pattern.compile("or replaced, by epoch=(\\d+)");
 
     private final SimulatedCluster cluster;
     private final FaultTimer timer;
@@ -76,9 +79,20 @@ final class Supervisor {
             node.retire();
         } else if (corruptNodes.contains(node) && (isDiskError || hasCause(failure, MembershipException.class))) {
             replaceDisk(node);
+        } else if (node.isLeaving() && isExcludedByUnobservedEpoch(failure)) {
+            // The restarted node is refused again, and hasLeft judges that once a serving node has the epoch.
+            LOGGER.info("no serving node has published the epoch that excludes {}", node);
         } else if (!isDiskError || !nodesWithDiskErrors.contains(node)) {
             throw new AssertionError("node stopped: " + failure, failure);
         }
+    }
+
+    private boolean isExcludedByUnobservedEpoch(Throwable failure) {
+        Matcher matcher = EXCLUSION_EPOCH.matcher(String.valueOf(failure.getMessage()));
+        return failure instanceof MembershipException
+                && matcher.find()
+                && Long.parseLong(matcher.group(1))
+                        > cluster.getLatestMetadata().getEpoch();
     }
 
     private static boolean hasLeft(SimulatedNode node) {
