@@ -96,8 +96,7 @@ stack, each task above 0.4 ms, and each log write. It showed three separate caus
 | Workers take the loop's processor | Up to 140 ms a second off the processor | [Affinity](affinity.md) |
 | The loop is nearly full | Long iterations with ordinary stacks, whenever the collector ran, a peer returned or the host slowed | [Cheaper mismatches](read-repair.md#the-confirmations-themselves). The rest is the limit that remains |
 
-The disk was not a cause: 99% of the log's time went to writes of under 0.7 ms. Whether a lower floor for the
-catch-up would help its first window was not measured.
+The disk was not a cause: 99% of the log's time went to writes of under 0.7 ms.
 
 The profile of a survivor's loop is flat. At 60,000 operations/s, sending is 29% of it, cache misses of the partition cache
 9%, applying writes 10% and prefetching 6%. Comparing a fingerprint of the whole partition before building a replica's answer
@@ -109,3 +108,9 @@ On commit 3d1af4d, saturation rose to 275,000 to 307,000 operations/s against th
 The earlier margin was 6%. The kill now passes up to 100,000 a second. The first window after the restart had a write p99 of
 5.7, 4.0, 5.4, 5.6 and 5.7 ms at 100,000, 85,000, 85,000, 70,000 and 55,000 a second. It does not depend on the rate, so
 a full loop is not its cause.
+
+I then blamed the catch-up's share of the processor, and cut the scheduler's limits from 0.2 and 2 to 0.05 and 0.1. That did
+not help. The worst window of the catch-up had 7.0, 5.7 and 6.0 ms at 100,000, 85,000 and 100,000 a second, two or three
+windows were affected instead of one, and `verify` took 40 s instead of 4. In one of these runs the kill's window had 19 ms, so
+that does not always pass at 100,000 either. What remains to try: the restarted JVM touching its heap on the same machine, reads
+that are hedged to it while it is cold, and the collections that a transfer's garbage causes.
