@@ -234,6 +234,32 @@ and one had five pauses, with 786 read repairs. Their 202,002 events held no wro
 Not covered: failed syncs, corrupt blocks, expiry itself, TRUNCATE, snapshots, TLS, data larger than memory, and drivers
 other than Java's. The record does not show how many reads the coordinators coalesced.
 
+## Run 7: commit a252883
+
+This repeats run 6's faults at saturation, with the same plan, loads, seeds and machine sizes, after fixes to the rebuild
+of a rolled-back disk, to membership and to read buffers. It was run once.
+
+| Load | Events | Succeeded | Acknowledged writes | Wrong answers |
+|---|---|---|---|---|
+| `intact` | 1,231,656 | 971,715 | 349,503 | 0 |
+| `whole` | 2,713,970 | 2,388,127 | 742,577 | 0 |
+| `hot` | 6,710,918 | 6,033,706 | 2,029,923 | 0 |
+| `same` | 5,615,576 | 5,029,772 | 504,421 | 0 |
+| `scan` | 1,611,065 | 1,362,932 | 153,457 | 0 |
+| `burst` | 578,047 | 578,047 | 283,258 | 0 |
+| `zolt` | | | | 0 |
+
+No safety promise was broken. `tutti verify` found 883,523 rows identical and no tombstone remained. The isolated client
+succeeded in 2,904 events of `intact` at ONE and none at another level. The old disk was detected and rebuilt, the joins,
+the decommission and the removal finished, and no surviving log holds an error. The empty and the old disk failed 24 and
+16 QUORUM requests of `hot`, `same` and `scan`, all on closed connections.
+
+`burst` got no `Overloaded` this time: its clients reached their own limit first (`ClientOverflow`). Refusals under
+overload were therefore judged only on the few that other loads received.
+
+Not repeated: the ring changes at a fixed rate, and the large unselected values. The plan does not roll a disk back during
+a change of replication factor, which is the case that a252883 fixes; `MetadataRollbackTest` scripts that.
+
 ## Review of changed tests
 
 The tests and simulator checkers that changed between e818fc1 and 461e261 were read for relaxations. No seed count,
