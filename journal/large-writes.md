@@ -82,3 +82,7 @@ read and merged it itself, and its reader kept 400 MB of buffers for good. The l
 thread and replaces a reader that has grown, and buffers above 8 MiB grow by an eighth instead of doubling. Six such reads then
 passed in three runs of three, against none, and under 20 MB of arrays stayed. With 18 such nodes on one machine, two of three still ran
 out, probably where a read met a compaction of the same row: nothing bounds the memory of both together.
+
+`ShellTest` then failed that way in one of two full runs beside a seed sweep, on its first read. Giving each merge of a huge row
+an exact buffer that is not kept did not help: at 640 MiB one run of five ran out, against none without it. It was not
+adopted. The live peak may therefore not be the whole cause; a collector that is short of processor time is the other suspect.
