@@ -68,9 +68,13 @@ public record ReadCommand(
 
     /** Returns this command for another partition. */
     public ReadCommand selectPartition(PartitionKey newKey, int newLiveRowLimit) {
+        return selectRows(newKey, slices, newLiveRowLimit);
+    }
+
+    private ReadCommand selectRows(PartitionKey newKey, List<RowSlice> newSlices, int newLiveRowLimit) {
         return new ReadCommand(
                 newKey,
-                slices,
+                newSlices,
                 isReversed,
                 newLiveRowLimit,
                 nowSeconds,
@@ -112,15 +116,7 @@ public record ReadCommand(
                 .map(bounds::intersect)
                 .filter(slice -> !slice.isEmpty())
                 .toList();
-        return new ReadCommand(
-                key,
-                restricted,
-                isReversed,
-                newLiveRowLimit,
-                nowSeconds,
-                hiddenColumnIds,
-                repairedStamp,
-                unselectedColumnMask);
+        return selectRows(key, restricted, newLiveRowLimit);
     }
 
     public void writeTo(ByteWriter output) {
