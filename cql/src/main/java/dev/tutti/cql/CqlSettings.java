@@ -1,7 +1,7 @@
 package dev.tutti.cql;
 
 /**
- * The limits of the CQL front end.
+ * The settings of the CQL front end.
  *
  * @param clientPort the CQL port, which all nodes share
  * @param maxRequestBytes the largest frame body, after decompression
@@ -9,6 +9,10 @@ package dev.tutti.cql;
  * @param maxInFlightRequestsPerShard requests beyond this count are answered with Overloaded
  * @param maxPageBytes a page ends early once it has this size; an unpaged result fails at 16 times this size
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
+ * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that void writes succeed once quorums know
+ *     them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges writes
+ *     below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
+ *     journal/bug-cut-off-node-old-schema.md
  */
 public record CqlSettings(
         int clientPort,
@@ -16,6 +20,8 @@ public record CqlSettings(
         int maxUnauthenticatedBytes,
         int maxInFlightRequestsPerShard,
         int maxPageBytes,
-        long statementCacheBytes) {
-    public static final CqlSettings DEFAULTS = new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 4 << 20, 32L << 20);
+        long statementCacheBytes,
+        boolean allowChangesWithSilentNodes) {
+    public static final CqlSettings DEFAULTS =
+            new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 4 << 20, 32L << 20, false);
 }

@@ -73,7 +73,8 @@ public record HeapDivision(long heapBytes, int shardCount) {
                 base.maxUnauthenticatedBytes(),
                 base.maxInFlightRequestsPerShard(),
                 base.maxPageBytes(),
-                Math.min(base.statementCacheBytes(), (long) (heapBytes * STATEMENT_CACHE_SHARE)));
+                Math.min(base.statementCacheBytes(), (long) (heapBytes * STATEMENT_CACHE_SHARE)),
+                base.allowChangesWithSilentNodes());
     }
 
     /** The result always admits one request of the largest size. */
