@@ -8,7 +8,7 @@ public record ProtocolVersions(int oldest, int newest) {
     /** Earlier versions have no range, and their members have no recorded version. */
     public static final int FIRST_NEGOTIATED = 3;
 
-    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 3);
+    public static final ProtocolVersions SUPPORTED = new ProtocolVersions(3, 4);
 
     public boolean contains(int version) {
         return oldest <= version && version <= newest;
