@@ -1,5 +1,10 @@
 package dev.tutti.replication.convergence.state;
 
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -7,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sums the hashes of the writes that a shard has admitted to one keyspace since it started, per range and up to any
  * recent seal. Two replicas admitted the same writes between two seals exactly if their totals grew by the same
- * amount. Memory is bounded by a fixed number of buckets. Confined to the shard's event loop.
+ * amount. Memory is bounded by a fixed number of buckets, and by the writes that a stalled log holds. Confined to the shard's event loop.
  */
 public final class WriteSums {
     private static final int OPEN_BUCKET_COUNT = 64;
@@ -19,6 +24,9 @@ public final class WriteSums {
     private final long[] totals;
     /** Indexed by bucket number modulo the length. Bucket b holds the stamps in ((b - 1) * width, b * width]. */
     private final long[] @Nullable [] openBuckets = new long[OPEN_BUCKET_COUNT][];
+
+    /** The sums by slot of the buckets beyond the open ones. Empty unless the seal stalls or is about to jump. */
+    private final NavigableMap<Long, Map<Integer, Long>> overflowBuckets = new TreeMap<>();
 
     /** The latest sealed buckets that are not empty, newest first. */
     private final Deque<Bucket> sealedBuckets = new ArrayDeque<>();
@@ -33,10 +41,16 @@ public final class WriteSums {
         minAvailableStamp = seal;
     }
 
-    /** A stamp beyond the open buckets counts in the last of them. That is safe: the write is only compared early. */
+    /**
+     * No total below stamp may count the write. It can follow that seal in the log, so a pull would report the total
+     * with a scan that lacks the write.
+     */
     public void add(int slot, long stamp, long hash) {
-        long bucket = Math.clamp(
-                Math.ceilDiv(stamp, bucketMicros), lastSealedBucket + 1, lastSealedBucket + OPEN_BUCKET_COUNT);
+        long bucket = Math.max(Math.ceilDiv(stamp, bucketMicros), lastSealedBucket + 1);
+        if (bucket > lastSealedBucket + OPEN_BUCKET_COUNT) {
+            overflowBuckets.computeIfAbsent(bucket, _ -> new HashMap<>()).merge(slot, hash, Long::sum);
+            return;
+        }
         int index = (int) (bucket % OPEN_BUCKET_COUNT);
         long[] sums = openBuckets[index];
         if (sums == null) {
@@ -49,6 +63,17 @@ public final class WriteSums {
     /** Adds the buckets up to seal to the totals. No write at or below seal may be admitted afterwards. */
     public void seal(long seal) {
         long sealBucket = seal / bucketMicros;
+        while (!overflowBuckets.isEmpty() && overflowBuckets.firstKey() <= sealBucket + OPEN_BUCKET_COUNT) {
+            var overflow = Objects.requireNonNull(overflowBuckets.pollFirstEntry());
+            long bucket = overflow.getKey();
+            // This opens the bucket.
+            sealOpenBuckets(bucket - OPEN_BUCKET_COUNT);
+            overflow.getValue().forEach((slot, sum) -> add(slot, bucket * bucketMicros, sum));
+        }
+        sealOpenBuckets(sealBucket);
+    }
+
+    private void sealOpenBuckets(long sealBucket) {
         long lastBucket = Math.min(sealBucket, lastSealedBucket + OPEN_BUCKET_COUNT);
         for (long bucket = lastSealedBucket + 1; bucket <= lastBucket; bucket++) {
             int index = (int) (bucket % OPEN_BUCKET_COUNT);
@@ -79,6 +104,11 @@ public final class WriteSums {
 
     /** Returns the least stamp whose total counts every write to slot so far. */
     long getLastWriteStamp(int slot) {
+        for (var overflow : overflowBuckets.descendingMap().entrySet()) {
+            if (overflow.getValue().containsKey(slot)) {
+                return overflow.getKey() * bucketMicros;
+            }
+        }
         for (long bucket = lastSealedBucket + OPEN_BUCKET_COUNT; bucket > lastSealedBucket; bucket--) {
             long[] sums = openBuckets[(int) (bucket % OPEN_BUCKET_COUNT)];
             if (sums != null && sums[slot] != 0) {

@@ -41,6 +41,26 @@ class WriteSumsTest {
     }
 
     @Test
+    void countsWriteBeyondOpenBucketsInNoTotalBelowItsStamp() {
+        sums.add(0, 1_100, 1);
+        sums.add(0, 50_050, 2);
+        sums.add(1, 50_100, 4);
+        sums.add(0, 90_000, 8);
+        assertThat(sums.getLastWriteStamp(0)).isEqualTo(90_000);
+
+        sums.seal(50_000);
+        assertThat(sums.getTotal(0, 50_000)).isEqualTo(1);
+        assertThat(sums.getTotal(1, 50_000)).isZero();
+
+        sums.add(0, 50_100, 16);
+        sums.seal(100_000);
+        assertThat(sums.getTotal(0, 50_000)).isEqualTo(1);
+        assertThat(sums.getTotal(0, 89_900)).isEqualTo(19);
+        assertThat(sums.getTotal(0, 90_000)).isEqualTo(27);
+        assertThat(sums.getTotal(1, 50_100)).isEqualTo(4);
+    }
+
+    @Test
     void forgetsOldBucketsButKeepsTheirSums() {
         for (long stamp = 1_100; stamp <= 11_000; stamp += BUCKET_MICROS) {
             sums.add(0, stamp, 1);
