@@ -77,15 +77,30 @@ public final class ReadinessRules {
         return readableCount <= replica.getReplicaSet().current().length / 2;
     }
 
-    /** Returns whether an operator may let the replica answer: no peer can give it more than it has. */
-    static boolean canOverride(RangeReplica replica) {
+    /**
+     * Returns whether an operator may let the replica answer: it is whole, or no peer can advance its rebuild.
+     *
+     * @param requiredStamp see {@link #isConfirmedByAllPeers}
+     */
+    static boolean canOverride(RangeReplica replica, long requiredStamp) {
         if (replica.isReady() || replica.getPhase() == Phase.FILLING || replica.isBusy()) {
             return false;
         }
-        return replica.getStep() == Step.ROUNDS
-                || replica.getLinks().stream()
-                        .allMatch(link -> link.peer.isDeclaredDead()
-                                || (link.peer.isReachable() && !link.isReportedAs(SourceFlags.WHOLE)));
+        return replica.getPhase() == Phase.WHOLE
+                || replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp));
+    }
+
+    /** A peer that has not reported on the range counts as a source, and before the snapshot an unreachable one too. */
+    private static boolean canAdvanceRebuild(Link link, long requiredStamp) {
+        if (link.peer.isDeclaredDead()) {
+            return false;
+        }
+        if (link.replica.getStep() != Step.ROUNDS) {
+            return !link.peer.isReachable() || !link.isReportedAs(SourceFlags.NO_SOURCE);
+        }
+        return link.peer.isReachable()
+                && link.getSyncedStamp() < requiredStamp
+                && (link.isReportedAs(SourceFlags.PULLABLE) || !link.isReportedAs(SourceFlags.NO_SOURCE));
     }
 
     private static boolean isCovered(RangeReplica replica, int nodeId, long requiredStamp) {

@@ -1,5 +1,7 @@
 package dev.tutti.replication.convergence.round;
 
+import dev.tutti.replication.convergence.state.ReplicaState.Step;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
@@ -19,7 +21,9 @@ public record ResponderContext(
         RollbackDetector rollbacks) {
     /** Returns the {@link SourceFlags} that peers are told. */
     public int getSourceFlags(RangeReplica replica) {
-        return replica.getSourceFlags() & ~(rollbacks.mayHaveLostOnlyAdoption(replica) ? SourceFlags.INTACT : 0);
+        boolean isNoSource = replica.getPhase() == Phase.FILLING || replica.getStep() != Step.ROUNDS;
+        int flags = replica.getSourceFlags() | (isNoSource ? SourceFlags.NO_SOURCE : 0);
+        return flags & ~(rollbacks.mayHaveLostOnlyAdoption(replica) ? SourceFlags.INTACT : 0);
     }
 
     /** Records the incarnation in a request, and returns its sender, or null if that shares no range with this shard. */

@@ -1,6 +1,6 @@
 package dev.tutti.replication.convergence.state;
 
-/** The bits by which a replica tells its peers what its data is good for. Without any, it may not be read at all. The values are sent. */
+/** The bits by which a replica tells its peers what its data is good for. Without PULLABLE, it may not be read at all. The values are sent. */
 public final class SourceFlags {
     /** It holds no obsolete atom, so its rows may be pulled. */
     public static final int PULLABLE = 1;
@@ -16,6 +16,12 @@ public final class SourceFlags {
 
     /** It is whole and has been confirmed by every peer since it started. */
     public static final int CONFIRMED = 1 << 4;
+
+    /**
+     * It is filling, or waits for the snapshot of a rebuild. The absence of {@link #WHOLE} does not show that: a whole
+     * replica may report no bit for a while, and a link has none before its first round.
+     */
+    public static final int NO_SOURCE = 1 << 5;
 
     private SourceFlags() {}
 

@@ -1,0 +1,87 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.DataNode;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which rebuilds the operator's override ends. */
+class TrustDiskTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
+    private static final int OVERRIDE_COUNT = 300;
+
+    @Test
+    void endsNoRebuildWhosePeersHaveNotReportedYet() {
+        var scenario = new Scenario(1, 3, 3);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.converge();
+        SimulatedNode replaced = scenario.getNode(2);
+
+        replaceDisk(scenario, replaced);
+        for (int count = 0; count < OVERRIDE_COUNT; count++) {
+            trustDisk(scenario, replaced);
+        }
+        scenario.converge();
+
+        scenario.requireAllCopies(key, 1);
+    }
+
+    @Test
+    void endsNoRebuildThatHasYetToPullReachablePeer() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode holder = scenario.getNode(1);
+        SimulatedNode replaced = scenario.getNode(2);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open")
+                        && message.target().address().equals(holder.getAddress()));
+
+        replaceDisk(scenario, replaced);
+        for (int count = 0; count < OVERRIDE_COUNT; count++) {
+            scenario.simulation.runFor(Duration.ofMillis(20));
+            trustDisk(scenario, replaced);
+        }
+
+        assertThat(countUnreadyRanges(replaced)).isEqualTo(replaced.getMetadata().getRangeCount());
+    }
+
+    @Test
+    void endsRebuildWhenEveryCopyIsLost() {
+        var scenario = new Scenario(1, 2, 2);
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        scenario.writeToAll(scenario.createKey(0), scenario.createValue(0, 1));
+        scenario.pauseRepair();
+        nodes.forEach(scenario::damageAllRows);
+        scenario.resumeRepair();
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(nodes).allMatch(node -> countUnreadyRanges(node) > 0);
+
+        trustDisk(scenario, nodes.getFirst());
+
+        assertThat(countUnreadyRanges(nodes.getFirst())).isZero();
+        scenario.converge();
+    }
+
+    private static void replaceDisk(Scenario scenario, SimulatedNode node) {
+        node.getMachine().losePower();
+        node.getMachine().getDisk().erase();
+        node.setReplacedAddress(node.getAddress());
+        node.start();
+        scenario.simulation.runUntil(node::isServing);
+    }
+
+    private static void trustDisk(Scenario scenario, SimulatedNode node) {
+        scenario.simulation.await(node.call(DataNode::overrideReadReadiness));
+    }
+
+    private static int countUnreadyRanges(SimulatedNode node) {
+        return node.getDataNode().getShard(0).convergence().getStatus().unreadyRanges().stream()
+                .mapToInt(ranges -> ranges.rangeCount())
+                .sum();
+    }
+}
