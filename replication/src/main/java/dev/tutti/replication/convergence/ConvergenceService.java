@@ -91,7 +91,7 @@ public final class ConvergenceService implements Convergence {
 
         purgeRules = new PurgeRules(context, table);
         sealer = new Sealer(context, table, store, purgeRules);
-        rackWitnesses = new RackWitnesses(context, store, sealer, rollbacks);
+        rackWitnesses = new RackWitnesses(context, table, store, sealer, rollbacks);
         waiters = new ProgressWaiters(context, table);
         rounds = new RoundRunner(
                 context, table, store, sealer, rollbacks, waiters::isRepairRequested, this::requestProgress);

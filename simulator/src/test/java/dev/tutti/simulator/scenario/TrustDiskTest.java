@@ -47,7 +47,8 @@ class TrustDiskTest {
             trustDisk(scenario, replaced);
         }
 
-        assertThat(countUnreadyRanges(replaced)).isEqualTo(replaced.getMetadata().getRangeCount());
+        assertThat(countUnreadyRanges(replaced))
+                .isEqualTo(replaced.getMetadata().getRangeCount());
     }
 
     @Test

@@ -4,9 +4,11 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
+import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.replication.convergence.state.Witness;
 import java.util.ArrayList;
@@ -27,8 +29,11 @@ public final class RackWitnesses {
 
     record Entries(List<Entry> entries) {}
 
-    /** @param hasCheckedDisk whether the sender has durably acted on the recorded entry, which may then be replaced */
-    record Request(Entry entry, boolean hasCheckedDisk) {}
+    /**
+     * @param hasCheckedDisk whether the sender has durably acted on the recorded entry, which may then be replaced
+     * @param receiverDiskId see {@link ReplicaTable#isReceiver}
+     */
+    record Request(Entry entry, boolean hasCheckedDisk, long receiverDiskId) {}
 
     record Response(@Nullable Entry recorded) {}
 
@@ -40,6 +45,7 @@ public final class RackWitnesses {
     private static final int INTERVAL_TICKS = 2;
 
     private final ConvergenceContext context;
+    private final ReplicaTable table;
     private final StateStore store;
     private final Sealer sealer;
     private final RollbackDetector rollbacks;
@@ -50,8 +56,14 @@ public final class RackWitnesses {
     private boolean hasUnsavedEntry;
     private long tickCount;
 
-    public RackWitnesses(ConvergenceContext context, StateStore store, Sealer sealer, RollbackDetector rollbacks) {
+    public RackWitnesses(
+            ConvergenceContext context,
+            ReplicaTable table,
+            StateStore store,
+            Sealer sealer,
+            RollbackDetector rollbacks) {
         this.context = context;
+        this.table = table;
         this.store = store;
         this.sealer = sealer;
         this.rollbacks = rollbacks;
@@ -63,7 +75,12 @@ public final class RackWitnesses {
     /** Call this once the start is durable. The future completes when each witness has answered or timed out. */
     public CompletableFuture<?> start() {
         context.rpc()
-                .register(RECORD_POSITION, (_, request) -> CompletableFuture.completedFuture(recordEntry(request)));
+                .register(
+                        RECORD_POSITION,
+                        (_, request) -> table.isReceiver(request.receiverDiskId())
+                                ? CompletableFuture.completedFuture(recordEntry(request))
+                                : CompletableFuture.failedFuture(
+                                        new RpcException("the address has diskId=" + table.getDiskId())));
         return reportPosition();
     }
 
@@ -101,12 +118,9 @@ public final class RackWitnesses {
     }
 
     private CompletableFuture<Boolean> reportPosition(NodeInfo witness) {
-        long diskId = context.getMetadata()
-                .requireNode(context.cluster().getLocalNodeId())
-                .diskId();
         int shard = context.rpc().getLocalEndpoint().shard();
-        var entry = new Entry(diskId, shard, rollbacks.getDurablePosition(), sealer.getDurableSeal());
-        var request = new Request(entry, checkedDiskIds.contains(witness.diskId()));
+        var entry = new Entry(table.getDiskId(), shard, rollbacks.getDurablePosition(), sealer.getDurableSeal());
+        var request = new Request(entry, checkedDiskIds.contains(witness.diskId()), witness.diskId());
         var endpoint = new Endpoint(witness.address(), shard % witness.shardCount());
         awaitedDiskIds.add(witness.diskId());
         return context.rpc()

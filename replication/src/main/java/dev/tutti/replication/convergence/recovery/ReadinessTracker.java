@@ -142,8 +142,10 @@ public final class ReadinessTracker {
 
     /** See {@link Convergence#overrideReadReadiness}. */
     public int overrideReadiness() {
-        List<RangeReplica> replicas =
-                table.getReplicas().stream().filter(replica -> ReadinessRules.canOverride(replica, context.sealClock().getStampBound(replica.getSuspicionNanos()))).toList();
+        List<RangeReplica> replicas = table.getReplicas().stream()
+                .filter(replica -> ReadinessRules.canOverride(
+                        replica, context.sealClock().getStampBound(replica.getSuspicionNanos())))
+                .toList();
         for (RangeReplica replica : replicas) {
             replica.overrideReadiness(context.getRandom());
             table.getChangedReplicas().add(replica);

@@ -1,13 +1,13 @@
 package dev.tutti.replication.convergence.round;
 
-import dev.tutti.replication.convergence.state.ReplicaState.Step;
-import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.Peer;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
+import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import org.jspecify.annotations.Nullable;

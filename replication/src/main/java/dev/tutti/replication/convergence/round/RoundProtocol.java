@@ -20,6 +20,9 @@ final class RoundProtocol {
      *     new version
      * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
      * @param firstReplicaId the start of the page of shared ranges to compare; {@link #NO_REPLICA_ID} for the first
+     * @param senderDiskId names the disk whose witness is asked for, since the receiver's epoch may have another one at
+     *     the sender's address; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
+     * @param receiverDiskId any other disk refuses the request; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
      */
     record RoundRequest(
             long seal,
@@ -27,7 +30,9 @@ final class RoundProtocol {
             Witness position,
             boolean asksForRound,
             boolean isRepairing,
-            long firstReplicaId) {}
+            long firstReplicaId,
+            long senderDiskId,
+            long receiverDiskId) {}
 
     /**
      * What two shards know of each other's disks.

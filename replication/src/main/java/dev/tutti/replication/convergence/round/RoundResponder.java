@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence.round;
 
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.RpcException;
 import dev.tutti.replication.convergence.round.RoundProtocol.DiskEvidence;
 import dev.tutti.replication.convergence.round.RoundProtocol.ReplicaReport;
 import dev.tutti.replication.convergence.round.RoundProtocol.RoundRequest;
@@ -15,6 +16,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers peers' rounds from memory. Confined to the shard's event loop. */
 public final class RoundResponder {
@@ -31,8 +33,12 @@ public final class RoundResponder {
     /** Call this once the start is durable. roundStarter is told of each peer that a round should visit now. */
     public void start(Consumer<Peer> roundStarter) {
         context.rpc().register(RoundProtocol.ROUND, (sender, request) -> {
-            Peer peer = shard.recordRequest(sender, request.incarnation());
-            if (peer != null) {
+            if (!table.isReceiver(request.receiverDiskId())) {
+                return CompletableFuture.failedFuture(new RpcException("the address has diskId=" + table.getDiskId()));
+            }
+            Peer peer = findPeer(sender, request);
+            if (peer != null && peer.endpoint.equals(sender)) {
+                peer.recordIncarnation(request.incarnation());
                 peer.setRepairing(request.isRepairing());
                 if (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable()) {
                     roundStarter.accept(peer);
@@ -47,9 +53,16 @@ public final class RoundResponder {
                         (sender, request) -> CompletableFuture.completedFuture(getTotals(sender, request)));
     }
 
+    /** Returns the sender, which this shard's epoch may have at another address. */
+    private @Nullable Peer findPeer(Endpoint sender, RoundRequest request) {
+        return request.senderDiskId() == ReplicaTable.UNKNOWN_DISK_ID
+                ? table.getPeer(sender)
+                : table.getPeerByDisk(request.senderDiskId(), sender.shard());
+    }
+
     private RoundResponse createResponse(Endpoint sender, RoundRequest request) {
-        Peer peer = table.getPeer(sender);
-        List<Link> remaining = peer == null
+        Peer peer = findPeer(sender, request);
+        List<Link> remaining = peer == null || !peer.endpoint.equals(sender)
                 ? List.of()
                 : peer.getLinks()
                         .subList(

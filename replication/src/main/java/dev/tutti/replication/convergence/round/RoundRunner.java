@@ -118,7 +118,9 @@ public final class RoundRunner {
                 rollbacks.getDurablePosition(),
                 peer.needsReturnRound(),
                 isRepairRequested.getAsBoolean(),
-                firstReplicaId);
+                firstReplicaId,
+                table.getDiskId(),
+                peer.diskId);
         long generation = table.getRestarts().getGeneration();
         return context.rpc()
                 .call(

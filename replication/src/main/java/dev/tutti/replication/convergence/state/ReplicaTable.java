@@ -3,6 +3,7 @@ package dev.tutti.replication.convergence.state;
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -13,6 +14,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,15 +29,25 @@ import org.slf4j.LoggerFactory;
 
 /** A shard's replicas and peers, kept in step with the metadata. Confined to the shard's event loop. */
 public final class ReplicaTable {
+    /** The value of a disk id that a message omits. */
+    public static final long UNKNOWN_DISK_ID = 0;
+
+    private record DiskShard(long diskId, int shard) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaTable.class);
 
     private final ConvergenceContext context;
     private final int nodeId;
+    private final long diskId;
     private final int shardCount;
     private final int[] ranges;
     private final long bootNanos;
     private final long bootWallMicros;
     private final Map<Endpoint, Peer> peers = new LinkedHashMap<>();
+
+    /** The same peers by their identity, which outlasts a change of address. */
+    private final Map<DiskShard, Peer> peersByDisk = new HashMap<>();
+
     private @Nullable KeyspaceReplicas[] keyspacesById = new KeyspaceReplicas[0];
     private List<KeyspaceReplicas> keyspaces = List.of();
     private List<RangeReplica> replicas = List.of();
@@ -53,6 +65,8 @@ public final class ReplicaTable {
     public ReplicaTable(ConvergenceContext context, int shardCount) {
         this.context = context;
         nodeId = context.cluster().getLocalNodeId();
+        NodeInfo localNode = context.getMetadata().getNode(nodeId);
+        diskId = localNode == null ? UNKNOWN_DISK_ID : localNode.diskId();
         this.shardCount = shardCount;
         ranges =
                 Shards.selectRanges(
@@ -73,6 +87,15 @@ public final class ReplicaTable {
      */
     public long getIncarnation() {
         return incarnation;
+    }
+
+    public long getDiskId() {
+        return diskId;
+    }
+
+    /** Returns whether a message for receiverDiskId has reached this disk, and not another one at the same address. */
+    public boolean isReceiver(long receiverDiskId) {
+        return receiverDiskId == diskId || receiverDiskId == UNKNOWN_DISK_ID;
     }
 
     public RestartTracker getRestarts() {
@@ -166,6 +189,12 @@ public final class ReplicaTable {
     @Nullable
     public Peer getPeer(Endpoint endpoint) {
         return peers.get(endpoint);
+    }
+
+    /** Returns the peer at whichever address this shard's epoch has it. */
+    @Nullable
+    public Peer getPeerByDisk(long peerDiskId, int shard) {
+        return peersByDisk.get(new DiskShard(peerDiskId, shard));
     }
 
     /**
@@ -346,11 +375,16 @@ public final class ReplicaTable {
 
     private Peer getOrAddPeer(int memberId, int range) {
         Endpoint endpoint = context.getMetadata().getEndpoint(memberId, range);
-        long diskId = context.getMetadata().requireNode(memberId).diskId();
+        long peerDiskId = context.getMetadata().requireNode(memberId).diskId();
         Peer peer = peers.get(endpoint);
-        if (peer == null || peer.diskId != diskId) {
-            peer = new Peer(endpoint, memberId, diskId, restarts, context.getNowNanos());
+        if (peer == null || peer.diskId != peerDiskId) {
+            peer = new Peer(endpoint, memberId, peerDiskId, restarts, context.getNowNanos());
             peers.put(endpoint, peer);
+            Peer atFormerAddress = peersByDisk.put(new DiskShard(peerDiskId, endpoint.shard()), peer);
+            Witness witness = atFormerAddress == null ? null : atFormerAddress.getWitness();
+            if (witness != null) {
+                peer.replaceWitness(witness);
+            }
         }
         return peer;
     }
@@ -360,5 +394,6 @@ public final class ReplicaTable {
         peers.values().forEach(peer -> peer.links.clear());
         replicas.forEach(replica -> replica.getLinks().forEach(link -> link.peer.links.add(link)));
         peers.values().removeIf(peer -> peer.links.isEmpty());
+        peersByDisk.values().removeIf(peer -> !peer.equals(peers.get(peer.endpoint)));
     }
 }

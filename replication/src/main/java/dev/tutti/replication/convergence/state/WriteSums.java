@@ -1,12 +1,12 @@
 package dev.tutti.replication.convergence.state;
 
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.HashMap;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**

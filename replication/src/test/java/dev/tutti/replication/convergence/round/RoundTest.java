@@ -4,6 +4,7 @@ import static dev.tutti.replication.convergence.TestShard.sealAndCompare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.StartKind;
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.simulation.Simulation;
@@ -11,11 +12,14 @@ import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.TestShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
+import dev.tutti.replication.convergence.state.Witness;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RoundTest {
+    private static final String NEW_ADDRESS = "10.0.0.3";
+
     private final Simulation simulation = new Simulation(1);
     private final TestShard peer = new TestShard(simulation, 2, StartKind.JOINED);
 
@@ -115,6 +119,44 @@ class RoundTest {
         simulation.getNetwork().heal();
         local.runRound();
         assertThat(local.getLink(0).peer.isReachable()).isTrue();
+    }
+
+    @Test
+    void keepsWitnessOfPeerThatChangesItsAddress() {
+        TestShard local = startLocal(StartKind.FOUNDED);
+        local.runRound();
+        Witness expected = local.getLink(0).peer.getWitness();
+
+        local.adoptChange(createRelocation(2));
+
+        assertThat(local.getLink(0).peer.endpoint.address()).isEqualTo(NEW_ADDRESS);
+        assertThat(local.getLink(0).peer.getWitness()).isNotNull().isEqualTo(expected);
+    }
+
+    @Test
+    void detectsRollbackByWitnessOfPeerThatHasDiskAtAnotherAddress() {
+        TestShard local = startLocal(StartKind.RESTARTED);
+        peer.adoptChange(createRelocation(1));
+        peer.getLink(0).peer.replaceWitness(new Witness(1, 7, 0, 0));
+
+        local.runRound();
+
+        assertThat(local.getReplica(0).getState()).isEqualTo(ReplicaState.REBUILD_DISCARDING);
+    }
+
+    @Test
+    void refusesRoundForAnotherDiskAtItsAddress() {
+        TestShard local = startLocal(StartKind.FOUNDED);
+        local.adoptChange(new RingChange.Replace(2, new RingChange.Candidate("10.0.0.2", "rack2", 1, 3)));
+
+        local.runRound();
+
+        assertThat(local.getLink(0).peer.getWitness()).isNull();
+        assertThat(local.getLink(0).peer.getLastFailure()).contains("diskId=2");
+    }
+
+    private static RingChange createRelocation(int nodeId) {
+        return new RingChange.Relocate(List.of(new RingChange.Candidate(NEW_ADDRESS, "rack" + nodeId, 1, nodeId)));
     }
 
     private TestShard startLocal(StartKind startKind) {
