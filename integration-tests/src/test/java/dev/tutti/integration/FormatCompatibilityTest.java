@@ -38,27 +38,18 @@ class FormatCompatibilityTest {
     private static final String QUERY_PREFIX = "> ";
 
     /** Only add entries. A fixture that no longer opens means that users' data no longer opens. */
-    private static final Map<String, String> SHA256_BY_FILE_NAME = Map.of(
-            "1441405.zip",
-            "3438a7dcbab82a87c88b1d54ee61e591934bfe53a55c117f877583711aba76dc",
-            "5243a26.zip",
-            "92b2f249d89ef0773e26f3484dbf79c83a631419996d00e1dec9f99413de8574",
-            "9b8fa2c.zip",
-            "041d44cc8039a03b70506c30ac7cf558378e9b3dbf5a7076faa3ab2a16a22b16",
-            "eca781f.zip",
-            "3a801e5edd384c58c7777661ddf66077c072e3e68705f6928ad8ba54ee030049",
-            "venues.txt",
-            "9318b6e6101ddc6a7a873ad4d4f964838ec1c3b2a537f25eb1cf205a21777397",
-            "large-rows.txt",
-            "50e073dc4a12c289cd00d6101f5b192030c2fd0a8858ead72f5e03ddd7d8d4b0",
-            "all-types.txt",
-            "d14adf91873101a61d1a01086fef8d8b20bdb9c354360c92fc46d211b5799484",
-            "b1ea11f.zip",
-            "78a01d11b636fda64ca6f450c1846a9382c69975435b359dda7329601fa5445c",
-            "playlists-scan.txt",
-            "bdb355905bc7a370f1f2b5d9d740be65335f410394cf0a74dfe23fabc236b138",
-            "playlists.txt",
-            "27939abff3fcbaa6bd8f9c9e0ce40062946651e82d2de97fa7488205c81d6fd1");
+    private static final Map<String, String> SHA256_BY_FILE_NAME = Map.ofEntries(
+            Map.entry("1441405.zip", "3438a7dcbab82a87c88b1d54ee61e591934bfe53a55c117f877583711aba76dc"),
+            Map.entry("5243a26.zip", "92b2f249d89ef0773e26f3484dbf79c83a631419996d00e1dec9f99413de8574"),
+            Map.entry("9b8fa2c.zip", "041d44cc8039a03b70506c30ac7cf558378e9b3dbf5a7076faa3ab2a16a22b16"),
+            Map.entry("eca781f.zip", "3a801e5edd384c58c7777661ddf66077c072e3e68705f6928ad8ba54ee030049"),
+            Map.entry("b18cc03.zip", "38b7551f0e47cb3ea1905de797edb77295a6f6ee5b2d2f3014e2a2dec227de59"),
+Map.entry("venues.txt", "9318b6e6101ddc6a7a873ad4d4f964838ec1c3b2a537f25eb1cf205a21777397"),
+            Map.entry("large-rows.txt", "50e073dc4a12c289cd00d6101f5b192030c2fd0a8858ead72f5e03ddd7d8d4b0"),
+            Map.entry("all-types.txt", "d14adf91873101a61d1a01086fef8d8b20bdb9c354360c92fc46d211b5799484"),
+            Map.entry("b1ea11f.zip", "78a01d11b636fda64ca6f450c1846a9382c69975435b359dda7329601fa5445c"),
+            Map.entry("playlists-scan.txt", "bdb355905bc7a370f1f2b5d9d740be65335f410394cf0a74dfe23fabc236b138"),
+            Map.entry("playlists.txt", "27939abff3fcbaa6bd8f9c9e0ce40062946651e82d2de97fa7488205c81d6fd1"));
 
     @TempDir
     private Path directory;
@@ -82,7 +73,8 @@ class FormatCompatibilityTest {
         "b1ea11f.zip, 127.0.20.1, playlists.txt playlists-scan.txt",
         "1441405.zip, 127.0.20.2, all-types.txt",
         "9b8fa2c.zip, 127.0.20.3, all-types.txt large-rows.txt",
-        "eca781f.zip, 127.0.20.4, venues.txt"
+        "eca781f.zip, 127.0.20.4, venues.txt",
+        "b18cc03.zip, 127.0.20.5, all-types.txt large-rows.txt venues.txt"
     })
     void readsDataDirectoryBeforeAndAfterReshardingAndRewritingIt(String fixture, String address, String transcripts)
             throws IOException {
@@ -107,7 +99,7 @@ class FormatCompatibilityTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1441405.zip, all-types.txt", "9b8fa2c.zip, all-types.txt large-rows.txt", "eca781f.zip, venues.txt"})
+    @CsvSource({"1441405.zip, all-types.txt", "9b8fa2c.zip, all-types.txt large-rows.txt", "eca781f.zip, venues.txt", "b18cc03.zip, all-types.txt large-rows.txt venues.txt"})
     void restoresSnapshot(String fixture, String transcripts) throws Exception {
         Path snapshot = extractFixture(fixture, "snapshot");
         String address = Subnets.reserveSubnet() + ".1";
