@@ -3,6 +3,7 @@ package dev.tutti.cql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
@@ -156,9 +157,10 @@ final class InMemoryDataService implements DataService {
         }
         boolean endsEarly = loop.getRandom().nextInt(4) == 0;
         int rowLimit = endsEarly ? 1 : command.liveRowLimit();
-        List<Integer> droppedIds =
-                cluster.getMetadata().getTable(command.key().tableId()).droppedColumnIds();
-        builder.begin(command.selectPartition(command.key(), rowLimit).withVisibility(droppedIds, 0));
+        TableMetadata table = cluster.getMetadata().getTable(command.key().tableId());
+        builder.begin(command.selectPartition(command.key(), rowLimit)
+                .withVisibility(table.droppedColumnIds(), 0)
+                .withColumns(command.unselectedColumnMask(), table.getLastKeyColumnId()));
         rows.headMap(RowSlice.ALL.start()).values().forEach(row -> builder.addHeaderRow(openRow(row)));
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
             NavigableMap<byte[], byte[]> selected = rows.subMap(slice.start(), true, slice.end(), false);

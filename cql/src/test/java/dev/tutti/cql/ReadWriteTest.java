@@ -71,6 +71,18 @@ class ReadWriteTest {
         assertThat(client.select("SELECT body FROM d LIMIT 1")).containsExactly("'" + body + "'");
     }
 
+    /** Each expiring element has a cell in the clustering column, and those cells come first. */
+    @Test
+    void returnsRowWhoseExactClusteringCellsExceedThePartOfARowThatIsReturned() {
+        client.run("CREATE TABLE d (k int, c decimal, note text, tracks set<int>, PRIMARY KEY (k, c))");
+        String elements = IntStream.range(0, 300).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        client.run("UPDATE d USING TTL 1000 SET tracks = tracks + {" + elements + "} WHERE k = 1 AND c = 9.90");
+
+        assertThat(client.select("SELECT count(*) FROM d")).containsExactly("1");
+        assertThat(client.select("SELECT DISTINCT k FROM d")).containsExactly("1");
+        assertThat(client.select("SELECT c, note FROM d WHERE k = 1")).containsExactly("9.90 null");
+    }
+
     @Test
     void deletesCellsRowsRangesAndPartitions() {
         insertGrid(1);

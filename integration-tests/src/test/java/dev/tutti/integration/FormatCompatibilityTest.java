@@ -44,7 +44,7 @@ class FormatCompatibilityTest {
             Map.entry("9b8fa2c.zip", "041d44cc8039a03b70506c30ac7cf558378e9b3dbf5a7076faa3ab2a16a22b16"),
             Map.entry("eca781f.zip", "3a801e5edd384c58c7777661ddf66077c072e3e68705f6928ad8ba54ee030049"),
             Map.entry("b18cc03.zip", "38b7551f0e47cb3ea1905de797edb77295a6f6ee5b2d2f3014e2a2dec227de59"),
-Map.entry("venues.txt", "9318b6e6101ddc6a7a873ad4d4f964838ec1c3b2a537f25eb1cf205a21777397"),
+            Map.entry("venues.txt", "9318b6e6101ddc6a7a873ad4d4f964838ec1c3b2a537f25eb1cf205a21777397"),
             Map.entry("large-rows.txt", "50e073dc4a12c289cd00d6101f5b192030c2fd0a8858ead72f5e03ddd7d8d4b0"),
             Map.entry("all-types.txt", "d14adf91873101a61d1a01086fef8d8b20bdb9c354360c92fc46d211b5799484"),
             Map.entry("b1ea11f.zip", "78a01d11b636fda64ca6f450c1846a9382c69975435b359dda7329601fa5445c"),
@@ -99,7 +99,12 @@ Map.entry("venues.txt", "9318b6e6101ddc6a7a873ad4d4f964838ec1c3b2a537f25eb1cf205
     }
 
     @ParameterizedTest
-    @CsvSource({"1441405.zip, all-types.txt", "9b8fa2c.zip, all-types.txt large-rows.txt", "eca781f.zip, venues.txt", "b18cc03.zip, all-types.txt large-rows.txt venues.txt"})
+    @CsvSource({
+        "1441405.zip, all-types.txt",
+        "9b8fa2c.zip, all-types.txt large-rows.txt",
+        "eca781f.zip, venues.txt",
+        "b18cc03.zip, all-types.txt large-rows.txt venues.txt"
+    })
     void restoresSnapshot(String fixture, String transcripts) throws Exception {
         Path snapshot = extractFixture(fixture, "snapshot");
         String address = Subnets.reserveSubnet() + ".1";

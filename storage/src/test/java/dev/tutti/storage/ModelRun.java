@@ -13,6 +13,8 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import java.io.IOException;
@@ -29,6 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -43,6 +46,11 @@ final class ModelRun {
     private static final int MAX_BACKDATING_SECONDS = 100;
     private static final int TABLE_COUNT = 3;
 
+    /** A partition of small rows, so many that a read of all of them leaves the loop and the cache. */
+    private static final int CACHED_PARTITION = -1;
+
+    private static final int CACHED_ROW_COUNT = 1500;
+
     private final RandomGenerator random;
     private final EngineFixture fixture;
     private final ReferenceStore model = new ReferenceStore(new TreeMap<>());
@@ -50,6 +58,7 @@ final class ModelRun {
     private final List<CompletableFuture<Void>> readChecks = new ArrayList<>();
     private final int partitionCount;
     private final int minFragmentBytes;
+    private final boolean hasLargeCache;
 
     /** An upper bound of each row's size, by partition and row key. */
     private final Map<PartitionKey, Map<byte[], Integer>> writtenRowBytes = new TreeMap<>();
@@ -61,7 +70,9 @@ final class ModelRun {
     /** All lower tables are dropped. */
     private int firstTableId;
 
-    ModelRun(long seed) {
+    /** @param hasLargeCache whether the partition cache holds wide partitions, which some steps then keep in it */
+    ModelRun(long seed, boolean hasLargeCache) {
+        this.hasLargeCache = hasLargeCache;
         random = new SplittableRandom(seed);
         partitionCount = random.nextInt(1, random.nextBoolean() ? 40 : 400);
         StorageSettings settings = createRandomSettings();
@@ -74,7 +85,7 @@ final class ModelRun {
         return new StorageSettings(
                 RANGE_COUNT,
                 1024L << random.nextInt(7),
-                512L << random.nextInt(8),
+                (hasLargeCache ? 1L << 20 : 512L) << random.nextInt(8),
                 512L << random.nextInt(8),
                 64 << random.nextInt(4),
                 4096 << random.nextInt(4),
@@ -109,6 +120,8 @@ final class ModelRun {
             shipToSelf();
         } else if (choice < 560) {
             runWithScarceSpace();
+        } else if (choice < 563 && hasLargeCache) {
+            purgeUnderCachedPartition();
         } else if (choice < 900) {
             startRead();
         } else if (choice < 930) {
@@ -138,6 +151,9 @@ final class ModelRun {
         if (key.equals(TestMutations.createKey(key.tableId(), 1))) {
             return 2;
         }
+        if (key.equals(TestMutations.createKey(key.tableId(), CACHED_PARTITION))) {
+            return CACHED_ROW_COUNT;
+        }
         return key.equals(TestMutations.createKey(key.tableId(), 0)) ? 1000 : 6;
     }
 
@@ -154,7 +170,10 @@ final class ModelRun {
     }
 
     private void startWrite() {
-        Mutation mutation = createMutation();
+        startWrite(createMutation());
+    }
+
+    private void startWrite(Mutation mutation) {
         var durability = new CompletableFuture<Void>();
         if (fixture.engine.write(mutation, WriteCallback.completing(durability)) == WriteAdmission.ACCEPTED) {
             unacknowledgedWrites.add(mutation);
@@ -164,7 +183,61 @@ final class ModelRun {
     }
 
     private void startRead() {
-        PartitionKey key = chooseKey();
+        startRead(chooseKey());
+    }
+
+    /** Reads a wide partition often enough to cache it, before and after its sources change beneath the cache. */
+    private void purgeUnderCachedPartition() throws IOException {
+        PartitionKey key = TestMutations.createKey(firstTableId + random.nextInt(TABLE_COUNT), CACHED_PARTITION);
+        for (int firstRow = 0; firstRow < CACHED_ROW_COUNT; firstRow += 100) {
+            applyWrites(key, firstRow, 100, row -> TestMutations.createInsert(key, row, nowMicros));
+        }
+        for (int round = 0; round < 3; round++) {
+            readRepeatedly(key);
+            int row = random.nextInt(getRowCount(key));
+            RowSlice slice = TestMutations.createSlice(row, row + random.nextInt(1, 100));
+            applyWrites(
+                    key, 0, 1, _ -> TestMutations.createDelete(key, RowKeys.createRangeTombstoneKey(slice), nowMicros));
+            nowMicros += (MAX_BACKDATING_SECONDS + 1) * SECOND;
+            advanceHorizon();
+            switch (random.nextInt(8)) {
+                case 0 -> ingest();
+                case 1 -> discard();
+                case 2 -> shipToSelf();
+                default -> fixture.await(fixture.engine.compact());
+            }
+            applyWrites(
+                    key,
+                    10 * round,
+                    10,
+                    deleted -> TestMutations.createDelete(key, TestMutations.createRowKey(deleted), nowMicros));
+            nowMicros += (MAX_BACKDATING_SECONDS + 1) * SECOND;
+            advanceHorizon();
+            if (random.nextBoolean()) {
+                startRead(new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowMicros / SECOND)
+                        .withVisibility(List.of(), purgeHorizon));
+                awaitReads();
+            }
+        }
+        readRepeatedly(key);
+    }
+
+    private void applyWrites(PartitionKey key, int firstRow, int rowCount, IntFunction<Mutation> createWrite) {
+        List<byte[]> rowLists = IntStream.range(firstRow, firstRow + rowCount)
+                .mapToObj(row -> createWrite.apply(row).rows())
+                .toList();
+        startWrite(new Mutation(key, new RowMerger().mergeRowLists(rowLists)));
+        fixture.await(fixture.engine.awaitDurable());
+    }
+
+    private void readRepeatedly(PartitionKey key) {
+        for (int count = 0; count < 100; count++) {
+            startRead(key);
+            awaitReads();
+        }
+    }
+
+    private void startRead(PartitionKey key) {
         int[] bounds = random.ints(2L * random.nextInt(4), 0, getRowCount(key) + 1)
                 .sorted()
                 .toArray();
@@ -190,6 +263,11 @@ final class ModelRun {
                     purgeHorizon,
                     Math.max(purgeHorizon, nowMicros - random.nextInt(3) * SECOND));
         }
+        startRead(command);
+    }
+
+    private void startRead(ReadCommand command) {
+        PartitionKey key = command.key();
         ReadResult expected = model.read(command);
         readChecks.add(fixture.startRead(command).thenAccept(actual -> {
             assertThat(actual.rows()).as("rows of %s", key).isEqualTo(expected.rows());

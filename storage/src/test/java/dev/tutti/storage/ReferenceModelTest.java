@@ -17,6 +17,12 @@ class ReferenceModelTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void matchesReferenceStoreThroughCrashes(long seed) throws IOException {
-        new ModelRun(seed).run(STEP_COUNT);
+        new ModelRun(seed, false).run(STEP_COUNT);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("listSeeds")
+    void matchesReferenceStoreWhileWidePartitionsStayCached(long seed) throws IOException {
+        new ModelRun(seed, true).run(STEP_COUNT / 4);
     }
 }

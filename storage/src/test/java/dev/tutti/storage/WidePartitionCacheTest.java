@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
 import java.time.Duration;
 import java.util.List;
@@ -119,6 +120,27 @@ class WidePartitionCacheTest {
         model.apply(insert);
 
         readUntilCached();
+    }
+
+    /** The cache keeps the rows that the purged tombstone deleted, and a summary from the files lacks that tombstone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsRowsDeletedWhenASummaryIsFoundAfterThePurge(boolean deletesPartition) {
+        readUntilCached();
+        RowSlice deletedSlice = TestMutations.createSlice(500, 520);
+        write(TestMutations.createDelete(
+                KEY,
+                deletesPartition ? RowKeys.getPartitionTombstoneKey() : RowKeys.createRangeTombstoneKey(deletedSlice),
+                2));
+        fixture.policy = new TestPolicy(2, 2);
+        fixture.await(fixture.engine.compact());
+        IntStream.range(0, 40)
+                .forEach(row -> write(TestMutations.createDelete(KEY, TestMutations.createRowKey(row), 3)));
+        IntStream.range(ROW_COUNT, ROW_COUNT + 100).forEach(row -> write(TestMutations.createInsert(KEY, row, 3)));
+
+        read(EngineFixture.createFullRead(KEY).withVisibility(List.of(), 3));
+
+        read(new ReadCommand(KEY, List.of(deletedSlice), false, 100, 0).withVisibility(List.of(), 3));
     }
 
     @Test

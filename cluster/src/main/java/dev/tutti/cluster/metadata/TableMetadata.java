@@ -64,6 +64,15 @@ public record TableMetadata(
                 .orElse(null);
     }
 
+    /** Returns the id of the last of the leading columns that form the primary key, or 0 if the key does not lead. */
+    public int getLastKeyColumnId() {
+        int lastId = 0;
+        for (int index = 0; index < columns.size() && columns.get(index).kind().isPrimaryKey(); index++) {
+            lastId = columns.get(index).id();
+        }
+        return lastId;
+    }
+
     public List<ColumnMetadata> getColumns(ColumnKind kind) {
         return columns.stream().filter(column -> column.kind() == kind).toList();
     }

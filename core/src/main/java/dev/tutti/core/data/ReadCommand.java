@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     {@link ReadResult#omittedHash}.
  * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
  *     Their atoms remain as far as they decide whether a row exists; see {@link ReadResult#rows}.
+ * @param lastKeyColumnId cells of columns up to this one only restate a row's key, and do not make it exist. The
+ *     coordinator sets it, and {@link #writeTo} leaves it out.
  * @param reservedBytes what the caller has reserved for the result. A replica refuses a larger one and reports its size.
  * @param workLimitBytes the read stops after its regular rows reach this size, or after proportional work; see {@link
  *     ReadResultBuilder}
@@ -35,6 +37,7 @@ public record ReadCommand(
         long repairedStamp,
         long hashedStamp,
         long unselectedColumnMask,
+        int lastKeyColumnId,
         int reservedBytes,
         int workLimitBytes) {
     /** Returning a shorter value costs less than encoding its row again. */
@@ -64,6 +67,7 @@ public record ReadCommand(
                 Long.MIN_VALUE,
                 Long.MIN_VALUE,
                 unselectedColumnMask,
+                0,
                 UNLIMITED_BYTES,
                 ReadResultBuilder.MAX_RESULT_BYTES);
     }
@@ -83,9 +87,10 @@ public record ReadCommand(
         return selectedMask == 0 ? Integer.MAX_VALUE : columnId + Long.numberOfTrailingZeros(selectedMask);
     }
 
-    /** Returns whether the current atom is a live row marker or element. Another cell may only restate a row's key. */
+    /** Returns whether the current atom is a live row marker, or a live element of a collection. */
     public boolean provesExistence(AtomCursor atom) {
-        return (atom.hasPath() || atom.columnId() == Atoms.ROW_MARKER_COLUMN) && atom.isLive(nowSeconds);
+        return ((atom.hasPath() && atom.columnId() > lastKeyColumnId) || atom.columnId() == Atoms.ROW_MARKER_COLUMN)
+                && atom.isLive(nowSeconds);
     }
 
     /** Returns whether the current atom, which nothing shadows, counts toward {@link ReadResult#omittedHash}. */
@@ -113,6 +118,23 @@ public record ReadCommand(
                 newRepairedStamp,
                 newHashedStamp,
                 unselectedColumnMask,
+                lastKeyColumnId,
+                reservedBytes,
+                workLimitBytes);
+    }
+
+    public ReadCommand withColumns(long newUnselectedColumnMask, int newLastKeyColumnId) {
+        return new ReadCommand(
+                key,
+                slices,
+                isReversed,
+                liveRowLimit,
+                nowSeconds,
+                hiddenColumnIds,
+                repairedStamp,
+                hashedStamp,
+                newUnselectedColumnMask,
+                newLastKeyColumnId,
                 reservedBytes,
                 workLimitBytes);
     }
@@ -147,6 +169,7 @@ public record ReadCommand(
                 repairedStamp,
                 hashedStamp,
                 unselectedColumnMask,
+                lastKeyColumnId,
                 newReservedBytes,
                 newWorkLimitBytes);
     }
@@ -251,6 +274,7 @@ public record ReadCommand(
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
+                0,
                 input.readVarInt(),
                 input.readVarInt());
     }

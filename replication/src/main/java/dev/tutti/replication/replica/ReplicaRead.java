@@ -28,6 +28,9 @@ public record ReplicaRead(
     /** The replica answers as for a matching hash if it has applied the writes of expectedRows. */
     public static final int HAS_EXPECTED_ROWS = 16;
 
+    /** Only in messages, which then end with {@link ReadCommand#lastKeyColumnId}. Earlier releases ignore both. */
+    private static final int HAS_LAST_KEY_COLUMN = 32;
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }
@@ -38,21 +41,22 @@ public record ReplicaRead(
         if (listing != null) {
             listing.writeTo(output);
         }
-        output.writeByte(flags).writeLong(expectedHash);
+        output.writeByte(flags | HAS_LAST_KEY_COLUMN).writeLong(expectedHash);
         if (hasFlag(HAS_EXPECTED_ROWS)) {
             output.writeSizedBytes(expectedRows);
         }
+        output.writeVarInt(command.lastKeyColumnId());
     }
 
     public static ReplicaRead readFrom(ByteReader input) {
         ReadCommand command = ReadCommand.readFrom(input);
         ListingScope listing = input.readBoolean() ? ListingScope.readFrom(input) : null;
         int flags = input.readUnsignedByte();
-        return new ReplicaRead(
-                command,
-                listing,
-                flags,
-                input.readLong(),
-                (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes());
+        long expectedHash = input.readLong();
+        byte[] expectedRows = (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes();
+        if ((flags & HAS_LAST_KEY_COLUMN) != 0) {
+            command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
+        }
+        return new ReplicaRead(command, listing, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows);
     }
 }

@@ -37,8 +37,15 @@ final class PartialRows {
                         .anyMatch(slice -> row.compareKey(slice.start()) >= 0 && row.compareKey(slice.end()) < 0);
     }
 
-    /** The first atom that proves the merged row's existence must be one that partialRow could not have left out. */
+    /** An atom by which the merged row exists must be one that partialRow could not have left out or superseded. */
     private static boolean isDecided(ReadCommand command, RowCursor partialRow, RowCursor mergedRow) {
+        for (AtomCursor atom = new AtomCursor().reset(mergedRow); atom.next(); ) {
+            if (atom.columnId() > command.lastKeyColumnId()
+                    && !command.isUnselected(atom.columnId())
+                    && atom.isLive(command.nowSeconds())) {
+                return true;
+            }
+        }
         for (AtomCursor proof = new AtomCursor().reset(mergedRow); proof.next(); ) {
             if (command.provesExistence(proof)) {
                 return !command.isUnselected(proof.columnId()) || hasUnselectedAtomFrom(command, partialRow, proof);

@@ -84,6 +84,7 @@ abstract class ReadAttempt extends Attempt {
             read.succeed(merge.result(), nowNanos);
         } else {
             String message = read.describeShortfall("replicas keep differing on whether a large row exists");
+            read.undecidedCount++;
             read.retry(new RequestFailure.Failed(route.getRequiredCount(read.consistency), 0, 0, message));
         }
     }

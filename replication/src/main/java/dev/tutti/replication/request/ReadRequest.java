@@ -17,6 +17,15 @@ final class ReadRequest extends Request<ReadResult> {
     /** How long a replica's report of that holds for its route. */
     private static final int STALL_REPORT_SECONDS = 600;
 
+    /**
+     * The repair after an undecided merge lets the next attempt decide, unless further writes are in flight. After this
+     * many, replicas return whole rows, which always decide but may be far larger.
+     */
+    private static final int MAX_UNDECIDED_COUNT = 2;
+
+    /** The attempts whose merge was not decided; see {@link PartialRows}. */
+    int undecidedCount;
+
     /** Null for a read of one partition. */
     final @Nullable ListingScope listing;
 
@@ -42,8 +51,10 @@ final class ReadRequest extends Request<ReadResult> {
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still filling may not have.
         long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
-        ReadCommand visible = command.withVisibility(
-                table.droppedColumnIds(), repairedStamp, chooseHashedStamp(route, aliveMask, repairedStamp));
+        long unselectedColumnMask = undecidedCount < MAX_UNDECIDED_COUNT ? command.unselectedColumnMask() : 0;
+        ReadCommand visible = command.withColumns(unselectedColumnMask, table.getLastKeyColumnId())
+                .withVisibility(
+                        table.droppedColumnIds(), repairedStamp, chooseHashedStamp(route, aliveMask, repairedStamp));
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;
     }

@@ -8,12 +8,14 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
+import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -99,6 +101,42 @@ class DivergentReadTest {
         assertThat(RowCodec.decodeLiveAtoms(result.rows(), 0))
                 .extracting(Atom::value)
                 .containsExactly(2);
+    }
+
+    /** Each attempt meets another write in flight, which moves the only live element beyond an answer's last one. */
+    @Test
+    void readsRowWhoseElementsAreReplacedDuringEveryAttempt() {
+        long timestamp = scenario.getTimestamp();
+        scenario.writeToAll(
+                key,
+                Atom.ofValue(createElement(0), timestamp, Atoms.NO_EXPIRY, 1),
+                Atom.ofValue(createElement(1), timestamp, Atoms.NO_EXPIRY, 1));
+        ReadCommand selectNothing = new ReadCommand(key, List.of(RowSlice.ALL), false, 10, 0, -1).withLimits(10, 64);
+        scenario.simulation.getNetwork().setDropFilter(message -> message.type() == MessageType.WRITE_REQUEST);
+        for (int index = 1; index < Byte.MAX_VALUE; index++) {
+            int path = index;
+            second.getProcess().getLoop(0).schedule(300_000L * index, () -> replaceElements(path));
+        }
+        scenario.simulation.runFor(Duration.ofMillis(5));
+
+        Object result = scenario.<ReadResult>callDataService(
+                first, (service, callback) -> service.read(selectNothing, ConsistencyLevel.ALL, callback));
+
+        assertThat(result).isInstanceOf(ReadResult.class);
+        assertThat(RowCodec.decodeLiveAtoms(((ReadResult) result).rows(), 0)).isNotEmpty();
+    }
+
+    private void replaceElements(int firstPath) {
+        long timestamp = scenario.getTimestamp();
+        List<Atom> atoms = List.of(
+                Atom.ofCellTombstone(createElement(Cell.NO_PATH), timestamp - 1),
+                Atom.ofValue(createElement(firstPath), timestamp, Atoms.NO_EXPIRY, 1),
+                Atom.ofValue(createElement(firstPath + 1), timestamp, Atoms.NO_EXPIRY, 1));
+        var _ = new Client(scenario.cluster, second, 0).write(key, ConsistencyLevel.ONE, _ -> atoms);
+    }
+
+    private static Cell createElement(int path) {
+        return new Cell(1, Cell.COLLECTION_COLUMN, path);
     }
 
     @Test

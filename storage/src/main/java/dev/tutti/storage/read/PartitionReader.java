@@ -53,6 +53,7 @@ final class PartitionReader {
     private boolean hasTriedWholePartition;
     private boolean hasWholePartition;
     private boolean hasBegunSlices;
+    private boolean hasSummarizedSources;
     private @Nullable DeletionSummary newSummary;
     private int mergedRowCount;
     private long takenBlockCount;
@@ -77,6 +78,7 @@ final class PartitionReader {
             @Nullable DeletionSummary summary) {
         newSummary = null;
         hasBegunSlices = false;
+        hasSummarizedSources = false;
         mergedRowCount = 0;
         try {
             memtablePartitions = memtables;
@@ -105,6 +107,11 @@ final class PartitionReader {
         if (summary != null) {
             cache.getSummaries().add(summary);
         }
+    }
+
+    /** Returns whether the last read found a summary whose header comes from its sources, and not from an earlier one. */
+    boolean hasSummarizedSources() {
+        return hasSummarizedSources;
     }
 
     /** Returns, once, the summary that the last read found. */
@@ -208,6 +215,7 @@ final class PartitionReader {
                 && headerBytes - (shouldAddRanges ? omittedRangeBytes : 0) <= DeletionSummary.MAX_HEADER_BYTES
                 && headerBytes * MAX_SUMMARY_EXPANSION < limits.summaryCacheBytes()) {
             beginHeader(summary);
+            hasSummarizedSources = summary == null;
             newSummary = DeletionSummary.create(
                     command, knownRanges, rows, shouldAddRanges, Objects.requireNonNullElse(leadingRows, knownRows));
         }

@@ -176,6 +176,9 @@ public final class ReadService {
             }
         }
         cacheHitCount += cached == null ? 0 : 1;
+        if (cached == null && evictRowsOlderThanSummary(reader, key)) {
+            wideEntry = null;
+        }
         WidePartitionCache.Entry dueEntry =
                 isKnownWide ? cache.getWidePartitions().recordRead(key, wideEntry, reader.getMergedRowCount()) : null;
         if (dueEntry != null) {
@@ -183,6 +186,20 @@ public final class ReadService {
         }
         fillCache(reader, key);
         callback.onResult(result);
+    }
+
+    /**
+     * A cached wide partition keeps deleted rows, which a compaction may have purged from the files together with their
+     * tombstone. So it must never be read under a header that comes from later files, even if it is still loading.
+     *
+     * @param reader has just read memtables and files
+     * @return whether the partition's entry, if any, was removed
+     */
+    private boolean evictRowsOlderThanSummary(PartitionReader reader, PartitionKey key) {
+        if (reader.hasSummarizedSources()) {
+            cache.getWidePartitions().remove(key);
+        }
+        return reader.hasSummarizedSources();
     }
 
     private void loadWidePartition(PartitionKey key, WidePartitionCache.Entry entry) {
@@ -256,6 +273,9 @@ public final class ReadService {
                 files,
                 _ -> reader.read(command, memtables, files, skipsWholePartition, bestSummary.resultNow()),
                 (view, hasSucceeded) -> {
+                    if (hasSucceeded) {
+                        evictRowsOlderThanSummary(reader, command.key());
+                    }
                     if (isSearch) {
                         summaries.finishSearch(command.key(), hasSucceeded ? reader.takeSummary() : null);
                     }
