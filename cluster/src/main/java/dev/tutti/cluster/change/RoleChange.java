@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RoleChange extends MetadataChange {
     record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
 
+    /** Creates a role and its grants in one epoch. It needs protocol version 4. */
+    record CreateRoleWithRights(CreateRole creation, List<Role.Grant> grants) implements RoleChange {}
+
     /**
      * Null leaves a field as it is.
      *

@@ -28,6 +28,11 @@ final class RoleEditor {
                 require(draft.roles.size() < MAX_ROLE_COUNT, INVALID, "roleCount is at its limit of " + MAX_ROLE_COUNT);
                 putRole(new Role(name, passwordHash, isSuperuser, List.of(), draft.epoch));
             }
+            case RoleChange.CreateRoleWithRights(var creation, var grants) -> {
+                requireKeyspaces(grants);
+                apply(creation);
+                apply(new RoleChange.GrantRights(creation.role(), grants));
+            }
             case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser, var expectedPasswordHash) -> {
                 Role role = requireRole(name);
                 require(
@@ -45,10 +50,7 @@ final class RoleEditor {
                 draft.roles.remove(requireRole(name).name());
             case RoleChange.GrantRights(var name, var grants) -> {
                 Role role = requireRole(name);
-                grants.stream()
-                        .map(Role.Grant::keyspace)
-                        .filter(Objects::nonNull)
-                        .forEach(keyspace -> SchemaEditor.requireKeyspace(draft, keyspace));
+                requireKeyspaces(grants);
                 putRole(role.withGrants(Stream.concat(role.grants().stream(), grants.stream())
                         .distinct()
                         .toList()));
@@ -60,6 +62,13 @@ final class RoleEditor {
                         .toList()));
             }
         }
+    }
+
+    private void requireKeyspaces(List<Role.Grant> grants) {
+        grants.stream()
+                .map(Role.Grant::keyspace)
+                .filter(Objects::nonNull)
+                .forEach(keyspace -> SchemaEditor.requireKeyspace(draft, keyspace));
     }
 
     private void putRole(Role role) {

@@ -2,6 +2,7 @@ package dev.tutti.cluster.change;
 
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public sealed interface SchemaChange extends MetadataChange
                 SchemaChange.AddColumns,
                 SchemaChange.DropColumns,
                 SchemaChange.AlterTableOptions,
+                SchemaChange.InheritDeletions,
                 SchemaChange.TruncateTable,
                 SchemaChange.DropTable {
     /** A column without an id. The order of the definitions of one key kind is the order of that key. */
@@ -65,6 +67,15 @@ public sealed interface SchemaChange extends MetadataChange
             this(keyspace, table, gcGraceSeconds, defaultTtlSeconds, comment, null);
         }
     }
+
+    /**
+     * Makes a restored table refuse or hide the writes that its original did. Repeating it changes nothing. It needs
+     * protocol version 4.
+     *
+     * @param timestampFloorMicros see {@link dev.tutti.cluster.metadata.GracePolicy}
+     */
+    record InheritDeletions(String keyspace, String table, long timestampFloorMicros, List<ColumnDrop> columnDrops)
+            implements SchemaChange {}
 
     /** Gives the table a new id. It is complete after {@code ClusterService.waitUntilQuorumsAdopt}. */
     record TruncateTable(String keyspace, String table) implements SchemaChange {}

@@ -4,7 +4,6 @@ import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXIS
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
 import static dev.tutti.cluster.change.Draft.require;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
@@ -49,6 +48,7 @@ final class SchemaEditor {
             case SchemaChange.DropColumns(var keyspace, var table, var columns, var ignoresMissing) ->
                 dropColumns(requireTable(keyspace, table), columns, ignoresMissing);
             case SchemaChange.AlterTableOptions alteration -> alterOptions(alteration);
+            case SchemaChange.InheritDeletions inheritance -> inheritDeletions(inheritance);
             case SchemaChange.TruncateTable(var keyspace, var table) -> truncateTable(requireTable(keyspace, table));
             case SchemaChange.DropTable(var keyspace, var table) ->
                 draft.tables.remove(requireTable(keyspace, table).id());
@@ -107,7 +107,7 @@ final class SchemaEditor {
                 countColumns(columns, ColumnKind.PARTITION_KEY) > 0,
                 INVALID,
                 "table " + name + " has no partition key");
-        UUID uuid = UUID.nameUUIDFromBytes((draft.identity.id() + "/table/" + draft.nextTableId).getBytes(UTF_8));
+        UUID uuid = draft.identity.computeTableUuid(draft.nextTableId);
         putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), creation.options());
     }
 
@@ -202,6 +202,27 @@ final class SchemaEditor {
         updateTable(table, table.columns(), table.droppedColumnIds(), table.columnDrops(), options);
     }
 
+    private void inheritDeletions(SchemaChange.InheritDeletions inheritance) {
+        TableMetadata table = requireTable(inheritance.keyspace(), inheritance.table());
+        var drops = new ArrayList<>(table.columnDrops());
+        inheritance.columnDrops().stream()
+                .filter(drop -> table.findDrop(drop.name()).isEmpty())
+                .forEach(drops::add);
+        // A floor in the future, from clocks that were ahead, would refuse every write.
+        long floorMicros = Math.min(inheritance.timestampFloorMicros(), draft.confirmedMicros);
+        GracePolicy policy = table.gracePolicy();
+        putTable(
+                table,
+                table.columns(),
+                table.droppedColumnIds(),
+                List.copyOf(drops),
+                table.options(),
+                new GracePolicy(
+                        policy.graceMicros(),
+                        policy.creationMicros(),
+                        Math.max(policy.timestampFloorMicros(), floorMicros)));
+    }
+
     private void updateTable(
             TableMetadata table,
             List<ColumnMetadata> columns,
@@ -209,6 +230,16 @@ final class SchemaEditor {
             List<ColumnDrop> drops,
             TableOptions options) {
         GracePolicy policy = table.gracePolicy().withGrace(computeGraceMicros(options), draft.confirmedMicros);
+        putTable(table, columns, droppedIds, drops, options, policy);
+    }
+
+    private void putTable(
+            TableMetadata table,
+            List<ColumnMetadata> columns,
+            List<Integer> droppedIds,
+            List<ColumnDrop> drops,
+            TableOptions options,
+            GracePolicy policy) {
         draft.tables.put(
                 table.id(),
                 new TableMetadata(

@@ -1,5 +1,7 @@
 package dev.tutti.cluster.metadata;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.UUID;
 
 /**
@@ -10,4 +12,9 @@ import java.util.UUID;
  * @param minGraceSeconds the lower limit of every table's effective grace period
  */
 public record ClusterIdentity(
-        UUID id, String name, String dataCenter, int rangeCount, int minGraceSeconds, long foundingMicros) {}
+        UUID id, String name, String dataCenter, int rangeCount, int minGraceSeconds, long foundingMicros) {
+    /** Returns the uuid of the table that is created as tableId. TRUNCATE changes its id, and keeps this. */
+    public UUID computeTableUuid(int tableId) {
+        return UUID.nameUUIDFromBytes((id + "/table/" + tableId).getBytes(UTF_8));
+    }
+}

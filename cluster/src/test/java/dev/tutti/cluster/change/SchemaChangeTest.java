@@ -14,6 +14,7 @@ import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.bytes.Cbor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -35,6 +36,33 @@ class SchemaChangeTest {
         assertRejected(createKeyspace("films", 0), Reason.INVALID);
         assertRejected(new SchemaChange.DropColumns("music", "likes", List.of("id"), false), Reason.INVALID);
         assertRejected(addValueColumn(), Reason.INVALID);
+    }
+
+    @Test
+    void inheritsTimestampFloorAndColumnDropsOnce() {
+        var drops = List.of(new TableMetadata.ColumnDrop("value", 7, 7));
+        var change = new SchemaChange.InheritDeletions("music", "likes", -5, drops);
+        MetadataChange decoded = Cbor.decode(Cbor.encode(change), MetadataChange.class);
+
+        TableMetadata table = apply(
+                        base, decoded, change, new SchemaChange.InheritDeletions("music", "likes", -9, List.of()))
+                .getTable("music", "likes");
+
+        assertThat(table.gracePolicy().timestampFloorMicros()).isEqualTo(-5);
+        assertThat(table.columnDrops()).isEqualTo(drops);
+    }
+
+    @Test
+    void createsRoleWithAllOfItsRightsOrNotAtAll() {
+        var creation = new RoleChange.CreateRole("service", null, false);
+        var grants = List.of(new Role.Grant("music", Role.Right.READ));
+        MetadataChange decoded =
+                Cbor.decode(Cbor.encode(new RoleChange.CreateRoleWithRights(creation, grants)), MetadataChange.class);
+
+        assertThat(apply(base, decoded).getRole("service").grants()).isEqualTo(grants);
+        assertRejected(
+                new RoleChange.CreateRoleWithRights(creation, List.of(new Role.Grant("films", Role.Right.READ))),
+                Reason.NOT_FOUND);
     }
 
     @Test
