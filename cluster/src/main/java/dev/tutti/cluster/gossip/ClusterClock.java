@@ -1,5 +1,6 @@
 package dev.tutti.cluster.gossip;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,10 @@ public final class ClusterClock {
     /** Per tick, a clock that is ahead of the wall time loses maxOffset divided by this. */
     private static final int SLEW_DIVISOR = 16;
 
+    /** The lag has been within maxOffset of lagMicros for all stamps from startStamp on. */
+    private record LagPeriod(long startStamp, long lagMicros) {}
+
+    private final AtomicReference<LagPeriod> lagPeriod = new AtomicReference<>(new LagPeriod(UNKNOWN, 0));
     private final Clock clock;
     private final ClockMonitor monitor;
     private final long maxOffsetMicros;
@@ -71,6 +76,23 @@ public final class ClusterClock {
         return origin == NO_ORIGIN || trustedOrigin == NO_ORIGIN || isWithinOffset(trustedOrigin - origin)
                 ? 0
                 : trustedOrigin - origin;
+    }
+
+    /**
+     * Returns a wall time before which every write has a stamp at or below the given one. The present lag applies only to
+     * the stamps since it arose: it includes a stop or a jump that earlier ones preceded.
+     */
+    public long toWallMicros(long stamp) {
+        long lagMicros = getLagMicros();
+        LagPeriod period = updateLagPeriod();
+        return stamp + Math.min(lagMicros, stamp >= period.startStamp() ? period.lagMicros() : 0);
+    }
+
+    private LagPeriod updateLagPeriod() {
+        long lagMicros = getLagMicros();
+        return lagPeriod.updateAndGet(period -> isWithinOffset(lagMicros - period.lagMicros())
+                ? period
+                : new LagPeriod(getEstimateMicros() + maxOffsetMicros, lagMicros));
     }
 
     public boolean isSet() {
@@ -122,6 +144,7 @@ public final class ClusterClock {
             return;
         }
         trustedOriginMicros = wallOrigin;
+        var _ = updateLagPeriod();
         if (!hasLiveMajority || !monitor.isUnanimous()) {
             wallLead.reset();
         }

@@ -83,6 +83,16 @@ class ClusterClockTest implements Clock {
         assertThat(clock.getMicros()).isEqualTo(START + SECOND);
     }
 
+    @Test
+    void addsLagOnlyToStampsSinceJump() {
+        startAndJump(YEAR, YEAR, YEAR);
+
+        tickFor(60 * SECOND, true);
+
+        assertThat(clock.toWallMicros(START)).isEqualTo(START);
+        assertThat(clock.toWallMicros(clock.getMicros())).isEqualTo(getWallMicros());
+    }
+
     private void startAndJump(long localErrorMicros, long... peerErrorsMicros) {
         recordPeerErrors(0);
         clock.resumeFrom(0, Long.MAX_VALUE);

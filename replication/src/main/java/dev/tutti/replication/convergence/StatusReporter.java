@@ -48,7 +48,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
                 table.getReplicas().size(),
                 minWatermark == Convergence.NO_WATERMARK
                         ? minWatermark
-                        : minWatermark + context.sealClock().getLagMicros(),
+                        : context.sealClock().toWallMicros(minWatermark),
                 table.getKeyspaces().stream()
                         .mapToLong(keyspace -> computeLagMillis(keyspace, nowMicros))
                         .max()

@@ -155,6 +155,21 @@ class SharedClockFaultTest {
         scenario.purge();
     }
 
+    @Test
+    void reportsNoConvergenceOfWriteFromBeforeLongStop() {
+        var scenario = new Scenario(1, 3, 3);
+        scenario.pauseRepair();
+        long writeMicros = scenario.getTimestamp();
+        scenario.writeOnlyTo(List.of(scenario.getNode(0)), scenario.createKey(1), scenario.createValue(0, 1));
+
+        restartAllNodes(scenario, DAY);
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(scenario.cluster.getNodes())
+                .map(node -> node.getDataNode().getShard(0).convergence().getStatus().minWatermarkMicros())
+                .allMatch(watermarkMicros -> watermarkMicros < writeMicros);
+    }
+
     private static void setClockError(List<SimulatedNode> nodes, Duration error) {
         nodes.forEach(node -> node.getMachine().getClock().setOffsetMicros(TimeUnit.MICROSECONDS.convert(error)));
     }
