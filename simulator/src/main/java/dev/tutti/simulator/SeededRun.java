@@ -1,5 +1,6 @@
 package dev.tutti.simulator;
 
+import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -20,6 +21,7 @@ import org.slf4j.event.Level;
 public final class SeededRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeededRun.class);
     private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
+    private static final int RUNS_PER_LONG_STALL = 16;
 
     /**
      * @param failure the broken promise or the unexpected exception; null if the run passed
@@ -89,6 +91,9 @@ public final class SeededRun {
         LOGGER.info("healing");
         faults.heal();
         simulation.runFor(Duration.ofMillis(random.nextInt(1_500)));
+        if (random.nextInt(RUNS_PER_LONG_STALL) == 0) {
+            LongStall.run(cluster);
+        }
         workload.stop();
         statements.stop();
         recovery.requireConvergence();

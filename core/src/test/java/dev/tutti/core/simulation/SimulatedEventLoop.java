@@ -91,8 +91,8 @@ final class SimulatedEventLoop implements EventLoop {
 
     @Override
     public <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task) {
-        long nowNanos = simulation.getNowNanos();
-        long startNanos = workClass == WorkClass.LOG ? Math.max(nowNanos, lastLogCompletionNanos) : nowNanos;
+        long readyNanos = Math.max(simulation.getNowNanos(), process.getDiskStallEndNanos());
+        long startNanos = workClass == WorkClass.LOG ? Math.max(readyNanos, lastLogCompletionNanos) : readyNanos;
         long runNanos = startNanos + drawHalfDiskLatencyNanos();
         long completionNanos = runNanos + drawHalfDiskLatencyNanos();
         if (workClass == WorkClass.LOG) {

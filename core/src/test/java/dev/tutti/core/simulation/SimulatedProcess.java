@@ -29,6 +29,7 @@ public final class SimulatedProcess {
     private boolean isRunning = true;
     private boolean isPaused;
     private long maxDiskLatencyNanos = 1_000_000;
+    private long diskStallEndNanos = Long.MIN_VALUE;
 
     SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
         this.simulation = simulation;
@@ -84,6 +85,15 @@ public final class SimulatedProcess {
     /** Sets the longest time that a blocking task takes. */
     public void setMaxDiskLatencyNanos(long maxDiskLatencyNanos) {
         this.maxDiskLatencyNanos = maxDiskLatencyNanos;
+    }
+
+    /** Lets no blocking task that is submitted from now on start within durationNanos. */
+    public void stallDisk(long durationNanos) {
+        diskStallEndNanos = simulation.getNowNanos() + durationNanos;
+    }
+
+    long getDiskStallEndNanos() {
+        return diskStallEndNanos;
     }
 
     long getMaxDiskLatencyNanos() {
