@@ -5,6 +5,7 @@ import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
 import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.admission.Relocator;
+import dev.tutti.cluster.admission.RemovalGuard;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
@@ -34,6 +35,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,7 @@ public final class ClusterMember implements ClusterService {
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
     private final FillReportBatcher fillReports;
+    private final RemovalGuard removals;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     /** This node in the last epoch that contained it. */
     private NodeInfo localNode;
@@ -96,6 +99,7 @@ public final class ClusterMember implements ClusterService {
                 board::isAlive);
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
+        removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
         loop.scheduleRepeatedly(context.intervalNanos(), this::updateMinority);
         loop.scheduleRepeatedly(
@@ -145,6 +149,11 @@ public final class ClusterMember implements ClusterService {
     /** The operator's override: lets the acceptor vote although its disk may have lost votes. */
     public CompletableFuture<Void> trustVotes() {
         return CompletableFuture.runAsync(acceptor::trustVotes, context.loop());
+    }
+
+    /** See {@link RemovalGuard#setHeldRangeSource}. Call it on the control loop. */
+    public void setHeldRangeSource(Supplier<CompletableFuture<List<RemovalGuard.HeldRanges>>> source) {
+        removals.setHeldRangeSource(source);
     }
 
     private CompletableFuture<ClusterMember> startMember(Consumer<ClusterMember> relocationListener) {
@@ -256,9 +265,17 @@ public final class ClusterMember implements ClusterService {
         }
         return Futures.callOn(
                 context.loop(),
-                () -> proposer.propose(change, precondition)
+                () -> proposeGuarded(change, precondition)
                         .thenCompose(metadata ->
                                 broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata)));
+    }
+
+    private CompletableFuture<ClusterMetadata> proposeGuarded(
+            MetadataChange change, Consumer<ClusterMetadata> precondition) {
+        return change instanceof RingChange.RemoveNode(var nodeId)
+                ? removals.createPrecondition(nodeId)
+                        .thenCompose(hasHolders -> proposer.propose(change, precondition.andThen(hasHolders)))
+                : proposer.propose(change, precondition);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tutti.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.marker.DiskMarker;
@@ -18,6 +19,7 @@ import dev.tutti.core.simulation.Simulation;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +74,8 @@ final class TestCluster {
                         recordEpoch(service.getMetadata());
                         service.addMetadataListener(TestCluster.this::recordEpoch);
                         service.setLocalStatus(NodeStatus.SERVING);
+                        service.setHeldRangeSource(
+                                () -> CompletableFuture.completedFuture(listAllRanges(service.getMetadata())));
                         return service;
                     });
             return this;
@@ -195,6 +199,15 @@ final class TestCluster {
     /** Returns null if the future succeeds. */
     Throwable waitForFailure(CompletableFuture<?> future) {
         return simulation.await(future.handle((_, failure) -> failure == null ? null : Futures.unwrap(failure)));
+    }
+
+    /** A member without data has lost none. */
+    private static List<HeldRanges> listAllRanges(ClusterMetadata metadata) {
+        var ranges = new BitSet();
+        ranges.set(0, metadata.getRangeCount());
+        return metadata.getKeyspaces().stream()
+                .map(keyspace -> new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray()))
+                .toList();
     }
 
     private void recordEpoch(ClusterMetadata metadata) {

@@ -2,6 +2,7 @@ package dev.tutti.replication;
 
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
@@ -67,6 +68,7 @@ public final class DataNode {
                 environment.fileSystem(),
                 environment.dataDirectory().resolve("snapshots"));
         snapshots.start(controlLoop);
+        cluster.setHeldRangeSource(this::listHeldRanges);
         restores = new RestoreService(
                 cluster, contexts.stream().map(ShardContext::loop).toList(), dataServices, environment.fileSystem());
     }
@@ -90,8 +92,13 @@ public final class DataNode {
                             settings.cluster(),
                             environment.shards().size(),
                             relocationListener)
-                    .thenCompose(cluster -> inspectDisk(environment, cluster)
-                            .thenCompose(disk -> startShards(environment, settings, rpc, cluster, disk)));
+                    .thenCompose(cluster -> {
+                        environment
+                                .clusterIdListener()
+                                .accept(cluster.getMetadata().getIdentity().id());
+                        return inspectDisk(environment, cluster)
+                                .thenCompose(disk -> startShards(environment, settings, rpc, cluster, disk));
+                    });
         });
     }
 
@@ -220,6 +227,11 @@ public final class DataNode {
             shard.context().convergence().stop();
             return shard.context().storage().close();
         });
+    }
+
+    private CompletableFuture<List<HeldRanges>> listHeldRanges() {
+        return callOnShards(shard -> CompletableFuture.completedFuture(shard.listHeldRanges()))
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
     private <T> CompletableFuture<List<T>> callOnShards(Function<Shard, CompletableFuture<T>> operation) {

@@ -6,6 +6,8 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Transport;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Consumer;
 
 /**
  * Everything nondeterministic that a node uses. The server supplies real threads, sockets and files; the simulator
@@ -13,6 +15,7 @@ import java.util.List;
  *
  * @param logLoop runs only the write-ahead log, so it may run blocking log writes on its own thread
  * @param shards indexed by shard; if dataDirectory has another count, the start changes it
+ * @param clusterIdListener is told before any shard starts, so that the transports keep other clusters away from them
  */
 public record NodeEnvironment(
         Loop control,
@@ -20,7 +23,8 @@ public record NodeEnvironment(
         List<Loop> shards,
         FileSystem fileSystem,
         Path dataDirectory,
-        DiskMarker marker) {
+        DiskMarker marker,
+        Consumer<UUID> clusterIdListener) {
     /** An event loop and its messaging. */
     public record Loop(EventLoop eventLoop, Transport transport) {}
 }

@@ -1,9 +1,13 @@
 package dev.tutti.replication;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.ConvergenceService;
+import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
@@ -13,8 +17,12 @@ import dev.tutti.replication.request.NodeSuspicions;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.verify.ShardVerifier;
 import dev.tutti.storage.StorageEngine;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** The parts of a node that run on one shard loop. */
 record Shard(ShardContext context, Coordinator coordinator) {
@@ -40,6 +48,22 @@ record Shard(ShardContext context, Coordinator coordinator) {
         return convergence
                 .start()
                 .thenApply(_ -> serve(context, environment.shards().size(), settings, suspicions));
+    }
+
+    /** Call this on the shard's loop. */
+    List<HeldRanges> listHeldRanges() {
+        ClusterMetadata metadata = context.metadata().refresh();
+        int nodeId = context.cluster().getLocalNodeId();
+        var held = new ArrayList<HeldRanges>();
+        for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+            var ranges = new BitSet();
+            IntStream.range(0, metadata.getRangeCount())
+                    .filter(range -> keyspace.replicaSets().get(range).isCurrent(nodeId)
+                            && context.convergence().getReadReadiness(keyspace.id(), range) != ReadReadiness.NOT_READY)
+                    .forEach(ranges::set);
+            held.add(new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray()));
+        }
+        return held;
     }
 
     private static Shard serve(ShardContext context, int shardCount, NodeSettings settings, NodeSuspicions suspicions) {

@@ -109,7 +109,8 @@ public final class NodeStack implements AutoCloseable {
                         .toList(),
                 fileSystem,
                 dataDirectory,
-                marker);
+                marker,
+                network::setClusterId);
         return DataNode.start(environment, configuration.dataNode(), relocationListener)
                 .thenApplyAsync(this::createServices, getControlLoop());
     }
@@ -122,7 +123,6 @@ public final class NodeStack implements AutoCloseable {
     }
 
     private Services createServices(DataNode dataNode) {
-        network.setClusterId(dataNode.getCluster().getMetadata().getIdentity().id());
         var requestMonitor = new RequestMonitor(
                 getControlLoop(),
                 threads.getShardLoops(),

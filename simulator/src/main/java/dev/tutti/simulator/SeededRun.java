@@ -1,11 +1,11 @@
 package dev.tutti.simulator;
 
-import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.fault.FaultProfile;
 import dev.tutti.simulator.fault.FaultSchedule;
+import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;

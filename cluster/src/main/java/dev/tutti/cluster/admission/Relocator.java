@@ -175,10 +175,10 @@ public final class Relocator {
                             .handle((_, failure) -> {
                                 isProposing = false;
                                 if (failure != null) {
-                                    logObstacle("no majority of the metadata acceptors has voted; start them, and name"
-                                            + " their present addresses in --seeds. While one is down, run `tutti trust-disk` on the others"
-                                            + " unless their disks may be old copies. If it is lost for good, replace it, or run"
-                                            + " `tutti remove-node --no-wait` with this node as --host");
+                                    logObstacle(
+                                            "no majority of the metadata acceptors has voted; start them, and name"
+                                                    + " their present addresses in --seeds. While one is down, run `tutti trust-disk` on the others"
+                                                    + " unless their disks may be old copies. If it is lost for good, replace it");
                                 }
                                 return null;
                             }));

@@ -1,10 +1,10 @@
 package dev.tutti.cluster.gossip;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * The time from which stamps and seals, and so purging, are derived. It equals the wall time until that jumps. A seal

@@ -19,7 +19,6 @@ final class Connection extends SocketHandler {
     private final LoopTransport transport;
     private final RemoteLink link;
     private final boolean isOutbound;
-    private final String localClusterId;
     private final ByteWriter input = new ByteWriter();
     private final Frames.BodyHandler bodyHandler = this::handleBody;
 
@@ -30,13 +29,11 @@ final class Connection extends SocketHandler {
     private int silentTickCount;
     private int idleTickCount;
 
-    /** @param localClusterId what this node stated in the handshake */
-    Connection(LoopTransport transport, RemoteLink link, Channel channel, boolean isOutbound, String localClusterId) {
+    Connection(LoopTransport transport, RemoteLink link, Channel channel, boolean isOutbound) {
         super(transport.getLoop(), channel);
         this.transport = transport;
         this.link = link;
         this.isOutbound = isOutbound;
-        this.localClusterId = localClusterId;
     }
 
     boolean isOutbound() {
@@ -95,8 +92,7 @@ final class Connection extends SocketHandler {
             if (isEndReceived && getUnsentBytes() == 0) {
                 Sockets.close(channel);
             }
-        } else if (idleTickCount > transport.getIdleTickCount() || !localClusterId.equals(transport.getClusterId())) {
-            // After this node has joined a cluster, the next handshake checks that the peer is in the same one.
+        } else if (idleTickCount > transport.getIdleTickCount()) {
             var frames = new FrameWriter();
             frames.addEndOfStream();
             writeAndClear(frames.seal());

@@ -15,7 +15,7 @@ import java.util.Optional;
  * nothing else before the reply. The version is the oldest that the sender speaks, and the body ends with its newest. A
  * later version may only append to the body.
  *
- * @param clusterId empty while the sender belongs to no cluster
+ * @param clusterId empty between two control loops, and in a refusal
  * @param refusal in a reply, why the connection is refused; otherwise empty
  */
 record Handshake(String clusterId, Endpoint source, Endpoint target, String refusal) {

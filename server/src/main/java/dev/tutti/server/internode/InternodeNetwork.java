@@ -92,14 +92,22 @@ public final class InternodeNetwork {
                 .map(Incompatibility::reason);
     }
 
-    /** From now on, the shards refuse the nodes of other clusters. */
+    /** Opens the shards to the nodes of this cluster. Until then they have no connection to any other node. */
     public void setClusterId(UUID id) {
         clusterId = id.toString();
     }
 
-    /** Control loops state no id. They check it per message, so that a mistakenly founded cluster can be stopped. */
-    String getClusterId(int shard) {
-        return shard == Endpoint.CONTROL_SHARD ? "" : clusterId;
+    /** Two control loops check the id per message instead, so that a mistakenly founded cluster can be stopped. */
+    private static boolean needsClusterId(Endpoint source, Endpoint target) {
+        return source.shard() != Endpoint.CONTROL_SHARD || target.shard() != Endpoint.CONTROL_SHARD;
+    }
+
+    private boolean isAwaitingClusterId(Endpoint source, Endpoint target) {
+        return needsClusterId(source, target) && clusterId.isEmpty();
+    }
+
+    private Handshake createHandshake(Endpoint source, Endpoint target) {
+        return new Handshake(needsClusterId(source, target) ? clusterId : "", source, target, "");
     }
 
     Optional<LoopTransport> findTransport(int shard) {
@@ -127,6 +135,10 @@ public final class InternodeNetwork {
     /** Opens a connection for link. Called on the transport's loop. */
     void connect(LoopTransport transport, RemoteLink link) {
         Endpoint target = link.getTarget();
+        if (isAwaitingClusterId(transport.getLocalEndpoint(), target)) {
+            link.handleConnectFailure();
+            return;
+        }
         InetSocketAddress socketAddress;
         try {
             socketAddress = Sockets.createAddress(target.address(), settings.port());
@@ -141,7 +153,7 @@ public final class InternodeNetwork {
                 })
                 .connect(socketAddress);
         Channel channel = attempt.channel();
-        var request = new Handshake(transport.getClusterId(), transport.getLocalEndpoint(), target, "");
+        Handshake request = createHandshake(transport.getLocalEndpoint(), target);
         var _ = attempt.addListener(_ -> {
             if (attempt.isSuccess()) {
                 sendHandshake(channel, request);
@@ -163,7 +175,10 @@ public final class InternodeNetwork {
         awaitHandshake(transport.getLoop(), reader, failureHandler, reply -> {
             String refusal = reply.handshake().refusal();
             if (refusal.isEmpty() && reply.handshake().source().equals(target)) {
-                transport.adoptChannel(channel, reply, true, request.clusterId());
+                findClusterMismatch(reply.handshake())
+                        .ifPresentOrElse(
+                                mismatch -> failureHandler.accept(new MalformedDataException(mismatch)),
+                                () -> transport.adoptChannel(channel, reply, true));
             } else {
                 failureHandler.accept(new MalformedDataException("the peer refused it: " + refusal));
             }
@@ -186,15 +201,20 @@ public final class InternodeNetwork {
             Sockets.close(channel);
         };
         awaitHandshake(controlLoop, reader, failureHandler, request -> {
-            String localClusterId = getClusterId(request.handshake().target().shard());
-            findRefusal(request.handshake(), localClusterId)
+            if (isAwaitingClusterId(
+                    request.handshake().source(), request.handshake().target())) {
+                // Every start passes through this state, so neither side logs it.
+                Sockets.close(channel);
+                return;
+            }
+            findRefusal(request.handshake())
                     .ifPresentOrElse(
                             refusal -> failureHandler.accept(new MalformedDataException(refusal)),
-                            () -> admitChannel(channel, request, localClusterId));
+                            () -> admitChannel(channel, request));
         });
     }
 
-    private Optional<String> findRefusal(Handshake request, String localClusterId) {
+    private Optional<String> findRefusal(Handshake request) {
         Endpoint target = request.target();
         if (!target.address().equals(address) || request.source().address().equals(address)) {
             return Optional.of("a connection from " + request.source() + " to " + target + " reached " + address);
@@ -202,23 +222,31 @@ public final class InternodeNetwork {
         if (findTransport(target.shard()).isEmpty()) {
             return Optional.of(address + " has no shard " + target.shard());
         }
-        String peerClusterId = request.clusterId();
-        if (!localClusterId.isEmpty() && !peerClusterId.isEmpty() && !localClusterId.equals(peerClusterId)) {
-            return Optional.of(request.source().address() + " belongs to cluster " + peerClusterId + ", and " + address
-                    + " to cluster " + localClusterId);
-        }
-        return Optional.empty();
+        return findClusterMismatch(request);
     }
 
-    private void admitChannel(Channel channel, HandshakeReader.Result request, String localClusterId) {
+    /** A control loop may omit the id, since it exchanges no rows. */
+    private Optional<String> findClusterMismatch(Handshake peer) {
+        String peerAddress = peer.source().address();
+        if (peer.clusterId().isEmpty()) {
+            return peer.source().shard() == Endpoint.CONTROL_SHARD
+                            || peer.target().shard() == Endpoint.CONTROL_SHARD
+                    ? Optional.empty()
+                    : Optional.of(peerAddress + " has not stated its cluster yet");
+        }
+        return peer.clusterId().equals(clusterId)
+                ? Optional.empty()
+                : Optional.of(peerAddress + " belongs to cluster " + peer.clusterId() + ", and " + address
+                        + " to cluster " + clusterId);
+    }
+
+    private void admitChannel(Channel channel, HandshakeReader.Result request) {
         pendingHandshakes.release(channel);
         Handshake peer = request.handshake();
         LoopTransport transport = findTransport(peer.target().shard()).orElseThrow();
         Sockets.moveChannel(channel, transport.getLoop(), () -> {
-            sendHandshake(
-                    channel,
-                    new Handshake(localClusterId, transport.getLocalEndpoint(), /* target= */ peer.source(), ""));
-            transport.adoptChannel(channel, request, false, localClusterId);
+            sendHandshake(channel, createHandshake(transport.getLocalEndpoint(), /* target= */ peer.source()));
+            transport.adoptChannel(channel, request, false);
         });
     }
 

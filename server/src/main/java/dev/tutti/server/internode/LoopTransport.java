@@ -149,9 +149,9 @@ final class LoopTransport implements Transport {
     }
 
     /** Takes over a channel of this loop whose handshake has succeeded. */
-    void adoptChannel(Channel channel, HandshakeReader.Result peer, boolean isOutbound, String localClusterId) {
+    void adoptChannel(Channel channel, HandshakeReader.Result peer, boolean isOutbound) {
         RemoteLink link = getRemoteLink(peer.handshake().source());
-        var connection = new Connection(this, link, channel, isOutbound, localClusterId);
+        var connection = new Connection(this, link, channel, isOutbound);
         channel.pipeline().replace(HandshakeReader.class, "connection", connection);
         link.addConnection(connection);
         connection.handleInput(Unpooled.wrappedBuffer(peer.remainder()));
@@ -173,10 +173,6 @@ final class LoopTransport implements Transport {
 
     NettyEventLoop getLoop() {
         return loop;
-    }
-
-    String getClusterId() {
-        return network.getClusterId(localEndpoint.shard());
     }
 
     int getFailureTickCount() {

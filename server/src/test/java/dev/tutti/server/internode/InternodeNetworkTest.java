@@ -34,6 +34,7 @@ class InternodeNetworkTest {
     private static final byte[] PAYLOAD = {1, 2, 3};
     private static final Endpoint FIRST = new Endpoint(FIRST_ADDRESS, 0);
     private static final Endpoint SECOND = new Endpoint(SECOND_ADDRESS, 1);
+    private static final UUID CLUSTER_ID = new UUID(0, 1);
     private static final int MAX_OUTPUT_BYTES = 1 << 20;
 
     private final int port = TestNetwork.findFreePort();
@@ -199,6 +200,34 @@ class InternodeNetworkTest {
     }
 
     @Test
+    void connectsNoShardWhileEitherNodeLacksClusterId() throws IOException {
+        TestNode member = startNode(FIRST_ADDRESS);
+        TestNode starting = startNodeWithoutClusterId(SECOND_ADDRESS, null);
+
+        member.send(0, SECOND, PAYLOAD);
+        starting.send(1, FIRST, PAYLOAD);
+
+        waitUntil(() -> member.disconnects.contains(SECOND) && starting.disconnects.contains(FIRST));
+        assertThat(member.requests).isEmpty();
+        assertThat(starting.requests).isEmpty();
+        starting.network.setClusterId(CLUSTER_ID);
+        exchangeMessage(member, SECOND);
+    }
+
+    @Test
+    void refusesShardThatStatesNoClusterId() throws IOException {
+        var _ = startNode(FIRST_ADDRESS);
+
+        try (Socket socket = TestNetwork.connect(port)) {
+            socket.getOutputStream()
+                    .write(new Handshake("", SECOND, FIRST, "").encode().toByteArray());
+            socket.shutdownOutput();
+
+            assertThat(TestNetwork.readUntilClosed(socket)).contains("has not stated its cluster");
+        }
+    }
+
+    @Test
     void namesBothVersionsToAPeerOfAnotherVersion() throws IOException {
         var _ = startNode(FIRST_ADDRESS);
         ByteWriter handshake = new Handshake("", SECOND, FIRST, "").encode();
@@ -222,7 +251,7 @@ class InternodeNetworkTest {
             var payload = new byte[random.nextInt(20)];
             random.nextBytes(payload);
             frames.addMessage(MessageType.READ_REQUEST, new ByteWriter().writeBytes(payload));
-            byte[] stream = new Handshake("", SECOND, FIRST, "")
+            byte[] stream = new Handshake(CLUSTER_ID.toString(), SECOND, FIRST, "")
                     .encode()
                     .writeBytes(frames.seal().toByteArray())
                     .toByteArray();
@@ -275,6 +304,12 @@ class InternodeNetworkTest {
     }
 
     private TestNode startNode(String address, Path credentialsDirectory) throws IOException {
+        TestNode node = startNodeWithoutClusterId(address, credentialsDirectory);
+        node.network.setClusterId(CLUSTER_ID);
+        return node;
+    }
+
+    private TestNode startNodeWithoutClusterId(String address, Path credentialsDirectory) throws IOException {
         var node = new TestNode(
                 address,
                 new InternodeSettings(port, failureTimeoutNanos, idleTimeoutNanos, MAX_OUTPUT_BYTES),
@@ -289,7 +324,9 @@ class InternodeNetworkTest {
         var frames = new FrameWriter();
         frames.addMessage(MessageType.READ_REQUEST, new ByteWriter().writeSizedBytes(PAYLOAD));
         socket.getOutputStream()
-                .write(new Handshake("", SECOND, FIRST, "").encode().toByteArray());
+                .write(new Handshake(CLUSTER_ID.toString(), SECOND, FIRST, "")
+                        .encode()
+                        .toByteArray());
         assertThat(socket.getInputStream().read()).isNotNegative();
         socket.getOutputStream().write(frames.seal().toByteArray());
         waitUntil(() -> !first.requests.isEmpty());

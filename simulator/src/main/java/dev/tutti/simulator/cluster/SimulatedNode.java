@@ -160,7 +160,8 @@ public final class SimulatedNode {
                 IntStream.range(0, shardCount).mapToObj(this::createLoop).toList(),
                 newProcess.getFileSystem(),
                 DATA_DIRECTORY,
-                openMarker());
+                openMarker(),
+                _ -> {});
         newProcess.runTask(() -> {
             var _ = DataNode.start(
                             environment,

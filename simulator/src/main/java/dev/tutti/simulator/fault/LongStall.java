@@ -49,7 +49,8 @@ public final class LongStall {
                 Duration.ofMillis(random.nextInt(20, 1_000)).toNanos());
         simulation
                 .getNetwork()
-                .setConditions(new NetworkConditions(random.nextDouble(MAX_LOSS_PROBABILITY), 0, 0, Duration.ofMillis(50)));
+                .setConditions(
+                        new NetworkConditions(random.nextDouble(MAX_LOSS_PROBABILITY), 0, 0, Duration.ofMillis(50)));
         process.resume();
         simulation.runFor(RECOVERY_DURATION);
         process.setMaxDiskLatencyNanos(cluster.getLayout().maxDiskLatency().toNanos());

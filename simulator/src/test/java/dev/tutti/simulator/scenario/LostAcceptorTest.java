@@ -6,19 +6,24 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** After a power loss, no epoch is decided until the lost acceptor is removed, and no node starts without an epoch. */
+/** After a power loss, no epoch is decided until the lost acceptor is replaced, and no node starts without an epoch. */
 class LostAcceptorTest {
     private static final Duration OUTAGE_DURATION = Duration.ofSeconds(60);
 
     @Test
-    void removesLostAcceptorThroughNodeThatWaitsToRecordItsShardCount() {
+    void replacesLostAcceptorWhileOthersWaitToRecordTheirShardCounts() {
         var scenario = new Scenario(1, 4, 3);
         PartitionKey key = scenario.createKey(0);
         scenario.writeToAll(key, scenario.createValue(0, 1));
         int lostNodeId = scenario.cluster.getLatestMetadata().getAcceptorIds().getFirst();
-        scenario.cluster.listNodes(node -> node.getNodeId() == lostNodeId).forEach(SimulatedNode::retire);
+        SimulatedNode lost = scenario.cluster
+                .listNodes(node -> node.getNodeId() == lostNodeId)
+                .getFirst();
+        lost.retire();
         scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
         for (SimulatedNode node : scenario.cluster.getNodes()) {
             node.changeShardCount(node.getShardCount() + 1);
@@ -27,10 +32,17 @@ class LostAcceptorTest {
         scenario.simulation.runFor(OUTAGE_DURATION);
         assertThat(scenario.cluster.getNodes()).hasSize(3).allMatch(SimulatedNode::isRelocating);
 
-        scenario.cluster.apply(new RingChange.RemoveNode(lostNodeId));
+        CompletableFuture<?> removal = scenario.cluster.propose(new RingChange.RemoveNode(lostNodeId));
+        scenario.simulation.runUntil(removal::isDone);
+        assertThat(removal.exceptionNow()).hasMessageContaining("unconfirmed");
+        SimulatedNode replacement = scenario.cluster.addNode(lost.getRack());
+        replacement.setReplacedAddress(lost.getAddress());
+        replacement.start();
 
         scenario.converge();
-        assertThat(scenario.cluster.getLatestMetadata().getNode(lostNodeId)).isNull();
-        scenario.requireAllCopies(key, 1);
+        assertThat(replacement.getNodeId()).isEqualTo(lostNodeId);
+        assertThat(scenario.cluster.listNodes(
+                        node -> scenario.getCopy(node, key).equals(List.of(1))))
+                .hasSize(3);
     }
 }

@@ -166,7 +166,8 @@ class SharedClockFaultTest {
         scenario.simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(scenario.cluster.getNodes())
-                .map(node -> node.getDataNode().getShard(0).convergence().getStatus().minWatermarkMicros())
+                .map(node ->
+                        node.getDataNode().getShard(0).convergence().getStatus().minWatermarkMicros())
                 .allMatch(watermarkMicros -> watermarkMicros < writeMicros);
     }
 
