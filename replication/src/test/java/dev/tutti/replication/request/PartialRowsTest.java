@@ -65,7 +65,7 @@ class PartialRowsTest {
         var reconciler = new Reconciler();
         int partialCount = 0;
         for (int index = 0; index < 50_000; index++) {
-            ReadCommand command = SELECT_NOTHING.withColumns(random.nextLong() | random.nextLong(), KEY_COLUMN_ID);
+            ReadCommand command = SELECT_NOTHING.withColumns(random.nextLong(), KEY_COLUMN_ID);
             List<byte[]> copies = Stream.generate(() -> createRowWithKeyCells(random))
                     .limit(random.nextInt(1, 4))
                     .toList();
