@@ -101,6 +101,15 @@ public final class ClusterMember implements ClusterService {
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
+        Consumer<ClusterMetadata> addressCheck = metadata -> {
+            NodeInfo recorded = metadata.getNodeByDiskId(bootstrap.candidate().diskId());
+            if (recorded != null
+                    && !recorded.address().equals(bootstrap.candidate().address())) {
+                marker.recordStartElsewhere();
+            }
+        };
+        addressCheck.accept(getMetadata());
+        context.log().addListener(addressCheck);
         loop.scheduleRepeatedly(context.intervalNanos(), this::updateMinority);
         loop.scheduleRepeatedly(
                 context.toNanos(SEED_CHECK_INTERVALS), () -> fetchFromSeedsIfIsolated(settings.seeds()));

@@ -155,6 +155,40 @@ class RelocationTest {
                 .hasMessageContaining("has started at address=" + copy.getAddress());
     }
 
+    @Test
+    void decidesNoEpochByVoteOfCopyWhileOriginalHasMajority() {
+        TestCluster cluster = TestCluster.start(3);
+        Node original = cluster.get(1);
+        Node copy = cluster.addNode(original.rack);
+        copy.machine.getDisk().restore(original.machine.getDisk().createImage());
+        cluster.isolate(List.of(original, cluster.get(2)));
+
+        copy.start();
+        cluster.runForSeconds(120);
+
+        assertThat(copy.startup).isNotDone();
+        assertThat(original.propose(new RingChange.RefreshAcceptors()).getNodeByAddress(original.getAddress()))
+                .isNotNull();
+    }
+
+    @Test
+    void keepsCopyFromVotingWhileOtherAcceptorsHaveMajority() {
+        TestCluster cluster = TestCluster.start(3);
+        Node original = cluster.get(1);
+        Node copy = cluster.addNode(original.rack);
+        copy.machine.getDisk().restore(original.machine.getDisk().createImage());
+        cluster.simulation.getNetwork().partition(List.of(original.getAddress()), List.of(copy.getAddress()));
+        // With slow disks, the other acceptors answer inquiries but grant no vote in time.
+        List.of(cluster.get(0), cluster.get(2))
+                .forEach(node -> node.process.stallDisk(TIMEOUT.multipliedBy(2).toNanos()));
+
+        copy.start();
+        cluster.simulation.runFor(TIMEOUT);
+
+        assertThat(cluster.simulation.await(copy.relocatingMember.getStatus()).isAcceptorFenced())
+                .isTrue();
+    }
+
     private static void moveDisks(List<Node> sources, List<Node> targets) {
         sources.forEach(node -> node.machine.losePower());
         List<SimulatedDisk.Image> images = sources.stream()

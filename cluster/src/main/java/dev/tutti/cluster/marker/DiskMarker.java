@@ -27,6 +27,7 @@ public final class DiskMarker implements Closeable {
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     private static final int INITIAL_FILE_BYTES = 4096;
     private static final String ROLLBACK_SLOT = "rollback";
+    private static final String STARTED_ELSEWHERE_SLOT = "started-elsewhere";
 
     /** One value. Confined to one thread at a time. */
     public final class Slot {
@@ -128,9 +129,19 @@ public final class DiskMarker implements Closeable {
         return getSlot(ROLLBACK_SLOT).hasValue(1);
     }
 
-    /** Call this once the disk has durably recorded any rollback. */
+    /** Records that the disk or a copy of it has started at another address, of which this marker knows nothing. */
+    public synchronized void recordStartElsewhere() {
+        getSlot(STARTED_ELSEWHERE_SLOT).setValue(1);
+    }
+
+    public synchronized boolean hasStartedElsewhere() {
+        return getSlot(STARTED_ELSEWHERE_SLOT).hasValue(1);
+    }
+
+    /** Call this once the disk has durably recorded any rollback, or start elsewhere. */
     public synchronized void clearRollback() {
         getSlot(ROLLBACK_SLOT).setValue(0);
+        getSlot(STARTED_ELSEWHERE_SLOT).setValue(0);
     }
 
     @Override

@@ -221,6 +221,11 @@ public final class Acceptor {
                 .filter(id -> responses.stream().noneMatch(response -> response.acceptorId() == id))
                 .count();
         lostNodeIds.clear();
+        if (!base.requireNode(context.localNodeId())
+                .address()
+                .equals(context.rpc().getLocalEndpoint().address())) {
+            return AcceptorFence.mayVoteAtNewAddress(acceptorCount, lostCount, responses);
+        }
         if (AcceptorFence.coversEveryMajority(acceptorCount, lostCount, responses)) {
             return true;
         }

@@ -43,6 +43,15 @@ final class AcceptorFence {
         return countUnfenced(peerResponses) > 0 && peerResponses.size() >= acceptorCount / 2;
     }
 
+    /**
+     * Returns whether an acceptor may vote before an epoch records its address. It may be a copy whose original still
+     * votes, so it does only if all others have responded and have no majority without it.
+     */
+    static boolean mayVoteAtNewAddress(int acceptorCount, long lostCount, List<VoteResponse> peerResponses) {
+        return coversEveryMajority(acceptorCount, lostCount, peerResponses)
+                && countUnfenced(peerResponses) <= acceptorCount / 2;
+    }
+
     /** @param recovered this acceptor's vote, merged with those of its peers */
     void lift(Vote recovered) {
         recoveredEpoch = recovered.epoch();

@@ -208,6 +208,7 @@ public final class ConvergenceService implements Convergence {
         return isStarted
                 && replica != null
                 && replica.getPhase() != Phase.REBUILDING
+                && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedCopy())
                 && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeSeal());
     }
 

@@ -2,9 +2,14 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Operation.Outcome;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,5 +49,66 @@ class AddressChangeTest {
 
         assertThat(swapped).map(scenario::countRebuiltRanges).containsOnly(0L);
         assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void acknowledgesNoWriteAtCopyWhileOriginalHasQuorum() {
+        var scenario = new Scenario(1, 5, 3);
+        PartitionKey key = scenario.createKey(0);
+        List<SimulatedNode> replicas = listReplicas(scenario, key);
+        List<String> minority =
+                List.of(replicas.get(0).getAddress(), replicas.get(1).getAddress());
+        SimulatedNode copy = scenario.cluster.addNode(replicas.getFirst().getRack());
+        copy.getMachine()
+                .getDisk()
+                .restoreFiles(replicas.getFirst().getMachine().getDisk().createImage());
+        List<String> majority = scenario.cluster.getNodes().stream()
+                .map(SimulatedNode::getAddress)
+                .filter(address -> !minority.contains(address))
+                .toList();
+        scenario.simulation.getNetwork().partition(minority, majority);
+        copy.start();
+        scenario.simulation.runUntil(copy::isServing);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(scenario.write(replicas.getLast(), ConsistencyLevel.QUORUM, key, scenario.createValue(0, 1)))
+                .isNotEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void provesNothingByMarkerOfFormerAddress() {
+        var scenario = new Scenario(1, 3, 3);
+        PartitionKey key = scenario.createKey(0);
+        SimulatedNode original = scenario.getNode(0);
+        original.getMachine().killProcess();
+        SimulatedNode copy = scenario.cluster.addNode(original.getRack());
+        copy.getMachine().getDisk().restoreFiles(original.getMachine().getDisk().createImage());
+        copy.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(scenario.write(copy, ConsistencyLevel.ALL, key, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        copy.retire();
+
+        // No peer can report the rollback. A start that learns of the copy too late stops, and is repeated.
+        scenario.pauseRepair();
+        scenario.cluster.setFailureHandler((node, _) -> node.start());
+        original.start();
+        scenario.simulation.runFor(SETTLE_TIME.multipliedBy(2));
+
+        assertThat(original.findMember()).isNotNull();
+        assertThat(original.getDataNode()
+                        .getShard(0)
+                        .convergence()
+                        .getReadReadiness(scenario.cluster.getKeyspace().id(), getRange(scenario, key)))
+                .isEqualTo(ReadReadiness.NOT_READY);
+    }
+
+    private static List<SimulatedNode> listReplicas(Scenario scenario, PartitionKey key) {
+        ReplicaSet replicas = scenario.cluster.getKeyspace().replicaSets().get(getRange(scenario, key));
+        return scenario.cluster.listNodes(node -> replicas.isCurrent(node.getNodeId()));
+    }
+
+    private static int getRange(Scenario scenario, PartitionKey key) {
+        return Tokens.getRange(key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
     }
 }

@@ -75,6 +75,11 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
         return new BootHistory(boots, bootNumber, seal, fileIdentity);
     }
 
+    /** Returns whether a start after the one with firstBootNumber has found a copy of the directory. */
+    boolean isCopiedSince(long firstBootNumber) {
+        return boots.stream().anyMatch(boot -> boot.bootNumber() >= firstBootNumber && boot.isCopied());
+    }
+
     /** Returns whether this or an earlier start has detected a rollback. */
     boolean hasRecordedRollback() {
         return boots.getLast().bootNumber() >= ROLLBACK_BOOT_NUMBER_GAP;

@@ -118,7 +118,7 @@ public final class NodeDisk {
         if (marker.hasRollback()) {
             return MarkerVerdict.ROLLED_BACK;
         }
-        if (hasUnmarkedShard) {
+        if (hasUnmarkedShard || marker.hasStartedElsewhere()) {
             return MarkerVerdict.UNKNOWN;
         }
         intactListener.run();

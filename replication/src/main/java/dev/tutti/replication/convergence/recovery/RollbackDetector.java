@@ -43,6 +43,7 @@ public final class RollbackDetector {
 
     private boolean isConfirmingEpoch;
     private boolean mayHaveLostEpoch;
+    private boolean isUnconfirmedCopy;
 
     public RollbackDetector(ConvergenceContext context, ReplicaTable table, StateStore store, NodeDisk disk) {
         this.context = context;
@@ -184,6 +185,14 @@ public final class RollbackDetector {
     }
 
     /**
+     * Returns whether the directory has been copied since its last confirmation. The original may still run at another
+     * address, and forms quorums with the peers that have not adopted this one's.
+     */
+    public boolean isUnconfirmedCopy() {
+        return isUnconfirmedCopy;
+    }
+
+    /**
      * Returns whether the disk may lack a schema or role change for which it was counted. True after a restart until
      * the marker or a voucher proves the disk, or the acceptors confirm the shard's epoch.
      */
@@ -238,6 +247,7 @@ public final class RollbackDetector {
 
     private CompletableFuture<Void> saveHistory(BootHistory newHistory) {
         history = newHistory;
+        isUnconfirmedCopy = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
         mayHaveLostEpoch = mayHaveLostEpoch && !isDiskProven(_ -> true);
         historyWrite = store.saveRecord(BOOTS, history);
         return historyWrite;
