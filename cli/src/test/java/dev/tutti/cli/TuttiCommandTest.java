@@ -7,6 +7,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.apache.commons.io.output.BrokenWriter;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,8 @@ class TuttiCommandTest {
             restore --directory DIR                                 | 1 | not a complete snapshot
             status --credentials DIR                                | 1 | admin-password: no such file
             status --password-file DIR                              | 1 | needs --username
+            shell -e HELP -f DIR/missing.cql                        | 2 | exclude each other
+            shell -e Bj\uFFFDrk                                     | 1 | U+FFFD
             shell -f DIR/missing.cql                                | 1 | missing.cql: no such file
             """)
     void reportsInvalidInputWithoutStackTrace(String commandLine, int expectedExitCode, String expectedText) {
@@ -43,6 +46,17 @@ class TuttiCommandTest {
 
         assertThat(output.toString()).contains(expectedText).doesNotContain("\tat ");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void failsIfItsOutputCannotBeWritten() {
+        int exitCode = TuttiCommand.createCommandLine()
+                .setOut(new PrintWriter(BrokenWriter.INSTANCE))
+                .setErr(new PrintWriter(output, true))
+                .execute("--version");
+
+        assertThat(exitCode).isEqualTo(1);
+        assertThat(output.toString()).contains("cannot write to standard output");
     }
 
     @Test

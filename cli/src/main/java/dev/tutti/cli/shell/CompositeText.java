@@ -1,31 +1,23 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
-import com.datastax.oss.driver.api.core.data.GettableByIndex;
-import com.datastax.oss.driver.api.core.data.SettableByIndex;
-import com.datastax.oss.driver.api.core.data.TupleValue;
-import com.datastax.oss.driver.api.core.data.UdtValue;
-import com.datastax.oss.driver.api.core.type.DataType;
-import com.datastax.oss.driver.api.core.type.DataTypes;
-import com.datastax.oss.driver.api.core.type.ListType;
-import com.datastax.oss.driver.api.core.type.MapType;
-import com.datastax.oss.driver.api.core.type.SetType;
-import com.datastax.oss.driver.api.core.type.TupleType;
-import com.datastax.oss.driver.api.core.type.UserDefinedType;
-import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
+import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.TupleType;
+import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,154 +25,185 @@ import org.jspecify.annotations.Nullable;
  * codecs would read timestamps in the local zone and the Julian calendar, and refuse the unquoted times of cqlsh.
  */
 final class CompositeText {
-    private static final Set<DataType> QUOTED_TYPES = Set.of(
-            DataTypes.TEXT, DataTypes.ASCII, DataTypes.TIMESTAMP, DataTypes.DATE, DataTypes.TIME, DataTypes.INET);
+    private static final Set<NativeType> QUOTED_TYPES = Set.of(
+            NativeType.TEXT, NativeType.ASCII, NativeType.TIMESTAMP, NativeType.DATE, NativeType.TIME, NativeType.INET);
     private static final Pattern QUOTED = Pattern.compile("\\s*+'((?:[^']++|'')*+)'");
     private static final Pattern UNQUOTED = Pattern.compile("\\s*+([^\\s,:'(){}\\[\\]]++)");
     private static final Pattern UNQUOTED_TIME = Pattern.compile("\\s*+(\\d\\d:\\d\\d:[\\d.]++)");
     private static final Pattern FIELD_NAME = Pattern.compile("\\s*+(\"(?:[^\"]++|\"\")*+\"|\\w++)");
     private static final Pattern PUNCTUATION = Pattern.compile("\\s*+(\\p{Punct})");
 
-    /** cqlsh writes nothing for null. */
+    /** cqlsh writes Python's name of null in a tuple, in quotes if the component's type has them. */
+    private static final Pattern PYTHON_NULL = Pattern.compile("\\s*+(?:None|'None')");
+
+    /** cqlsh writes nothing for a null field. */
     private static final Pattern NULL = Pattern.compile("(?i)\\s*+(null)?\\s*+(?=[,:)}\\]])");
 
+    /** A field that the stored value ends before, as after ALTER TYPE ADD. To CQL, the suffix is a comment. */
+    private static final String ABSENT_FIELD = "NULL/*absent*/";
+
+    private static final Pattern ABSENT_FIELD_PATTERN = Pattern.compile(Pattern.quote(ABSENT_FIELD));
+
     private final String text;
+    private final CsvDialect dialect;
     private int offset;
 
-    private CompositeText(String text) {
+    private CompositeText(String text, CsvDialect dialect) {
         this.text = text;
+        this.dialect = dialect;
     }
 
-    static boolean isComposite(DataType type) {
-        return type instanceof ListType
-                || type instanceof SetType
-                || type instanceof MapType
-                || type instanceof TupleType
-                || type instanceof UserDefinedType;
-    }
-
-    static String formatLiteral(DataType type, @Nullable Object value) {
+    /** @param isExact as in {@link ValueText#formatValue} */
+    static String formatLiteral(CqlType type, byte @Nullable [] value, boolean isExact) {
         if (value == null) {
             return "NULL";
         }
         return switch (type) {
-            case ListType list -> joinItems("[", formatElements(list.getElementType(), value), "]");
-            case SetType set -> joinItems("{", formatElements(set.getElementType(), value), "}");
-            case MapType map -> joinItems("{", formatEntries(map, (Map<?, ?>) value), "}");
-            case TupleType _ -> joinItems("(", formatComponents((TupleValue) value), ")");
-            case UserDefinedType _ -> joinItems("{", formatFields((UdtValue) value), "}");
-            default -> {
-                String scalar = ValueText.formatValue(type, value);
-                yield QUOTED_TYPES.contains(type) ? "'" + scalar.replace("'", "''") + "'" : scalar;
-            }
+            case CollectionType collection -> formatCollection(collection, collection.split(value), isExact);
+            case TupleType tuple -> formatTuple(tuple, tuple.split(value), isExact);
+            case UserType userType -> formatFields(userType, userType.getTuple().split(value), isExact);
+            case NativeType scalarType ->
+                ScalarText.formatScalar(scalarType, value, isExact)
+                        .map(scalar -> QUOTED_TYPES.contains(scalarType) ? Syntax.formatString(scalar) : scalar)
+                        .orElseGet(() -> ValueText.formatBlobConversion(scalarType, value));
         };
     }
 
-    private static Stream<String> formatElements(DataType elementType, Object elements) {
-        return ((Collection<?>) elements).stream().map(element -> formatLiteral(elementType, element));
+    private static String formatCollection(CollectionType type, List<byte[]> items, boolean isExact) {
+        IntFunction<String> item = index -> formatLiteral(type.getItemType(index), items.get(index), isExact);
+        return switch (type.kind()) {
+            case LIST -> joinItems("[", items.size(), item, "]");
+            case SET -> joinItems("{", items.size(), item, "}");
+            case MAP ->
+                joinItems("{", items.size() / 2, index -> item.apply(2 * index) + ":" + item.apply(2 * index + 1), "}");
+        };
     }
 
-    private static Stream<String> formatEntries(MapType type, Map<?, ?> entries) {
-        return entries.entrySet().stream()
-                .map(entry -> formatLiteral(type.getKeyType(), entry.getKey()) + ":"
-                        + formatLiteral(type.getValueType(), entry.getValue()));
+    private static String formatTuple(TupleType type, List<byte @Nullable []> components, boolean isExact) {
+        return joinItems(
+                "(",
+                isExact ? components.size() : type.componentTypes().size(),
+                index -> formatComponent(type, components, index, isExact),
+                ")");
     }
 
-    private static Stream<String> formatComponents(TupleValue tuple) {
-        return IntStream.range(0, tuple.size()).mapToObj(index -> formatComponent(tuple, index));
+    private static String formatFields(UserType type, List<byte @Nullable []> fields, boolean isExact) {
+        List<String> names = ColumnTypes.getFieldNames(type);
+        return joinItems(
+                "{",
+                names.size(),
+                index -> CopyStatement.formatName(CqlIdentifier.fromInternal(names.get(index))) + ":"
+                        + formatComponent(type.getTuple(), fields, index, isExact),
+                "}");
     }
 
-    private static Stream<String> formatFields(UdtValue value) {
-        List<CqlIdentifier> names = value.getType().getFieldNames();
-        return IntStream.range(0, value.size())
-                .mapToObj(index -> names.get(index).asCql(true) + ":" + formatComponent(value, index));
+    private static String formatComponent(
+            TupleType type, List<byte @Nullable []> components, int index, boolean isExact) {
+        if (index >= components.size()) {
+            return isExact ? ABSENT_FIELD : "NULL";
+        }
+        return formatLiteral(type.componentTypes().get(index), components.get(index), isExact);
     }
 
-    private static String formatComponent(GettableByIndex value, int index) {
-        return formatLiteral(value.getType(index), value.isNull(index) ? null : value.getObject(index));
-    }
-
-    private static String joinItems(String prefix, Stream<String> items, String suffix) {
-        return items.collect(Collectors.joining(",", prefix, suffix));
+    private static String joinItems(String prefix, int itemCount, IntFunction<String> formatter, String suffix) {
+        return IntStream.range(0, itemCount).mapToObj(formatter).collect(Collectors.joining(",", prefix, suffix));
     }
 
     /** @throws IllegalArgumentException if {@code text} is not a literal of {@code type} */
-    static Object parseLiteral(DataType type, String text) {
-        var parser = new CompositeText(text);
-        Object value = parser.readElement(type);
+    static byte[] parseLiteral(CqlType type, String text, CsvDialect dialect) {
+        var parser = new CompositeText(text, dialect);
+        byte[] value = parser.readElement(type);
         parser.require(parser.offset == text.length());
         return value;
     }
 
-    private Object readElement(DataType type) {
-        Object value = readValue(type);
+    private byte[] readElement(CqlType type) {
+        byte[] value = readItem(type);
         require(value != null);
         return Objects.requireNonNull(value);
     }
 
-    private @Nullable Object readValue(DataType type) {
-        if (tryMatch(NULL) != null) {
-            return null;
+    /** cqlsh omits a zero duration everywhere, but null only in a user-defined type. */
+    private byte @Nullable [] readItem(CqlType type) {
+        return readValue(type, dialect.hasEmptyZeroDuration() || dialect.isCqlsh());
+    }
+
+    private byte @Nullable [] readValue(CqlType type, boolean isOmittedDurationZero) {
+        Matcher nullMatch = tryMatch(NULL);
+        if (nullMatch != null) {
+            return type == NativeType.DURATION && nullMatch.group(1) == null && isOmittedDurationZero
+                    ? ScalarText.parseScalar(NativeType.DURATION, ValueText.ZERO_DURATION)
+                    : null;
         }
         return switch (type) {
-            case ListType list -> readElements('[', ']', list.getElementType());
-            case SetType set -> new LinkedHashSet<>(readElements('{', '}', set.getElementType()));
-            case MapType map -> readEntries(map);
-            case TupleType tuple -> readTuple(tuple.newValue());
-            case UserDefinedType userType -> readFields(userType.newValue());
-            default -> readScalar(type);
+            case CollectionType collection -> readCollection(collection);
+            case TupleType tuple -> readTuple(tuple);
+            case UserType userType -> readFields(userType);
+            case NativeType scalarType -> readScalar(scalarType);
         };
     }
 
-    private List<Object> readElements(char opening, char closing, DataType elementType) {
-        var elements = new ArrayList<Object>();
-        readItems(opening, closing, () -> elements.add(readElement(elementType)));
-        return elements;
-    }
-
-    private Map<Object, Object> readEntries(MapType type) {
-        var entries = new LinkedHashMap<Object, Object>();
-        readItems('{', '}', () -> {
-            Object key = readElement(type.getKeyType());
-            require(trySkip(':'));
-            entries.put(key, readElement(type.getValueType()));
+    private byte[] readCollection(CollectionType type) {
+        var items = new ArrayList<byte[]>();
+        boolean isList = type.kind() == CollectionType.Kind.LIST;
+        readItems(isList ? '[' : '{', isList ? ']' : '}', () -> {
+            items.add(readElement(type.getKeyType()));
+            if (type.kind() == CollectionType.Kind.MAP) {
+                require(trySkip(':'));
+                items.add(readElement(type.getItemType(1)));
+            }
         });
-        return entries;
+        return type.join(items);
     }
 
-    private TupleValue readTuple(TupleValue tuple) {
-        var indexes = IntStream.range(0, tuple.size()).iterator();
-        readItems('(', ')', () -> readComponent(tuple, indexes.hasNext() ? indexes.nextInt() : -1));
-        return tuple;
+    /** As in CQL, the value ends after the last given component. */
+    private byte[] readTuple(TupleType type) {
+        var components = new ArrayList<byte @Nullable []>();
+        readItems('(', ')', () -> {
+            require(components.size() < type.componentTypes().size());
+            CqlType componentType = type.componentTypes().get(components.size());
+            boolean isNull = dialect.isCqlsh() && !ValueText.isText(componentType) && tryMatch(PYTHON_NULL) != null;
+            components.add(isNull ? null : readItem(componentType));
+        });
+        return ColumnTypes.joinComponents(components);
     }
 
-    private UdtValue readFields(UdtValue value) {
-        List<CqlIdentifier> names = value.getType().getFieldNames();
+    /** As in CQL, a field that is not given is null. */
+    private byte[] readFields(UserType type) {
+        List<String> names = ColumnTypes.getFieldNames(type);
+        var fields = new ArrayList<byte @Nullable []>(Collections.nCopies(names.size(), null));
+        var givenIndexes = new BitSet();
+        var storedIndexes = new BitSet();
+        storedIndexes.set(0, names.size());
         readItems('{', '}', () -> {
             String name = requireGroup(tryMatch(FIELD_NAME));
-            require(trySkip(':'));
             // cqlsh does not quote a name that has capitals.
-            int index = names.indexOf(CqlIdentifier.fromInternal(name));
-            readComponent(value, index >= 0 ? index : names.indexOf(CqlIdentifier.fromCql(name)));
+            int index = names.indexOf(
+                    names.contains(name) && !name.startsWith("\"")
+                            ? name
+                            : CopyStatement.parseName(name).asInternal());
+            require(index >= 0 && !givenIndexes.get(index) && trySkip(':'));
+            givenIndexes.set(index);
+            if (tryMatch(ABSENT_FIELD_PATTERN) != null) {
+                storedIndexes.clear(index);
+            } else {
+                fields.set(index, readValue(type.getTuple().componentTypes().get(index), dialect.hasEmptyZeroDuration()));
+            }
         });
-        return value;
+        return ColumnTypes.joinComponents(fields.subList(0, storedIndexes.length()));
     }
 
-    private void readComponent(SettableByIndex<?> target, int index) {
-        require(index >= 0);
-        DataType type = target.getType(index);
-        // The driver's tuples and user-defined values are mutable.
-        var _ = target.set(index, readValue(type), CodecRegistry.DEFAULT.codecFor(type));
-    }
-
-    private @Nullable Object readScalar(DataType type) {
+    private byte @Nullable [] readScalar(NativeType type) {
         Matcher quoted = QUOTED_TYPES.contains(type) ? tryMatch(QUOTED) : null;
         if (quoted != null) {
-            return ValueText.parseValue(type, quoted.group(1).replace("''", "'"));
+            return ValueText.parseValue(type, quoted.group(1).replace("''", "'"), dialect);
         }
         require(!ValueText.isText(type));
-        return ValueText.parseValue(
-                type, requireGroup(tryMatch(type.equals(DataTypes.TIME) ? UNQUOTED_TIME : UNQUOTED)));
+        Matcher match = tryMatch(ValueText.BLOB_CONVERSION);
+        if (match == null) {
+            match = tryMatch(type == NativeType.TIME ? UNQUOTED_TIME : UNQUOTED);
+        }
+        return ValueText.parseValue(type, requireGroup(match), dialect);
     }
 
     private void readItems(char opening, char closing, Runnable itemReader) {

@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cql.parser.Syntax;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import org.apache.commons.csv.QuoteMode;
 /**
  * The shell's COPY statement, resolved against the schema.
  *
- * @param columns the listed columns, or all of the table's
+ * @param columns the listed columns, or all of the table's in the order of cqlsh
  * @param delimiter empty to infer it from the header on import, and otherwise to use a comma
  * @param escapesFormulas empty to escape them on export, and to infer it on import
  * @param dialect empty to infer it; for imports only
@@ -29,6 +30,7 @@ import org.apache.commons.csv.QuoteMode;
 record CopyStatement(
         TableMetadata table,
         List<ColumnMetadata> columns,
+        boolean hasColumnList,
         boolean isImport,
         Path file,
         Optional<String> delimiter,
@@ -45,7 +47,8 @@ record CopyStatement(
     private static final String NAME = "\\w+|\"(?:[^\"]|\"\")+\"";
     private static final String STRING = "'(?:[^']|'')*'";
     private static final Pattern STATEMENT = Pattern.compile(
-            "COPY\\s+(?:(?<keyspace>" + NAME + ")\\.)?(?<table>" + NAME + ")\\s*(?:\\((?<columns>[^)]+)\\))?"
+            "COPY\\s+(?:(?<keyspace>" + NAME + ")\\.)?(?<table>" + NAME + ")\\s*"
+                    + "(?:\\(\\s*(?<columns>(?:" + NAME + ")(?:\\s*,\\s*(?:" + NAME + "))*+)\\s*\\))?"
                     + "\\s*(?<direction>FROM|TO)\\s*(?<file>" + STRING + ")(?:\\s*WITH\\s(?<options>.+))?",
             Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
     private static final Pattern OPTION = Pattern.compile(
@@ -68,11 +71,12 @@ record CopyStatement(
             return new CopyStatement(
                     table,
                     matcher.group("columns") == null
-                            ? List.copyOf(table.getColumns().values())
+                            ? ColumnOrder.BY_NAME.listColumns(table)
                             : findColumns(table, matcher.group("columns")),
+                    matcher.group("columns") != null,
                     isImport,
                     Path.of(unquote(matcher.group("file"))),
-                    Optional.ofNullable(options.get("DELIMITER")).map(String::translateEscapes),
+                    Optional.ofNullable(options.get("DELIMITER")).map(CopyStatement::parseDelimiter),
                     parseFlag(options, "HEADER").orElse(true),
                     Integer.parseUnsignedInt(options.getOrDefault("SKIPROWS", "0")),
                     Charset.forName(options.getOrDefault("ENCODING", "UTF-8")),
@@ -81,6 +85,19 @@ record CopyStatement(
         } catch (IllegalArgumentException e) {
             throw new CommandException("invalid COPY options " + options + ": " + e, e);
         }
+    }
+
+    CopyStatement withLayout(List<ColumnMetadata> fileColumns, Optional<CsvDialect> fileDialect) {
+        return new CopyStatement(table, fileColumns, hasColumnList, isImport, file, delimiter, hasHeader,
+                skippedLineCount, encoding, escapesFormulas, fileDialect);
+    }
+
+    private static String parseDelimiter(String option) {
+        String delimiter = option.translateEscapes();
+        if (!delimiter.matches("[^\"\r\n]+")) {
+            throw new CommandException("DELIMITER must not be empty, or contain a quote or a line break");
+        }
+        return delimiter;
     }
 
     /** In this format an unquoted empty field is null, and a quoted one is the empty string. */
@@ -93,11 +110,16 @@ record CopyStatement(
     }
 
     static String joinNames(List<ColumnMetadata> columns) {
-        return columns.stream().map(column -> column.getName().asCql(true)).collect(Collectors.joining(", "));
+        return columns.stream().map(column -> formatName(column.getName())).collect(Collectors.joining(", "));
+    }
+
+    /** The driver's own quoting omits the reserved words that are constants, such as true. */
+    static String formatName(CqlIdentifier name) {
+        return Syntax.formatName(name.asInternal());
     }
 
     String getQualifiedTableName() {
-        return table.getKeyspace().asCql(true) + "." + table.getName().asCql(true);
+        return formatName(table.getKeyspace()) + "." + formatName(table.getName());
     }
 
     private static TableMetadata findTable(CqlSession session, Optional<String> keyspaceName, String tableName) {
@@ -105,7 +127,8 @@ record CopyStatement(
                 .map(CopyStatement::parseName)
                 .or(session::getKeyspace)
                 .orElseThrow(() -> new CommandException("no keyspace is in use; write keyspace." + tableName));
-        return session.getMetadata()
+        // The event of another client's schema change may be late or lost, and an export would omit a new column.
+        return Retries.executeWithRetries(session::refreshSchema)
                 .getKeyspace(keyspace)
                 .flatMap(metadata -> metadata.getTable(parseName(tableName)))
                 .orElseThrow(() -> new CommandException("table " + keyspace + "." + tableName + " does not exist"));
@@ -121,7 +144,7 @@ record CopyStatement(
                 .toList();
     }
 
-    private static CqlIdentifier parseName(String name) {
+    static CqlIdentifier parseName(String name) {
         return name.startsWith("\"")
                 ? CqlIdentifier.fromCql(name)
                 : CqlIdentifier.fromInternal(name.toLowerCase(Locale.ROOT));
@@ -138,7 +161,9 @@ record CopyStatement(
             if (!OPTION_NAMES.contains(name)) {
                 throw new CommandException("unknown COPY option " + name + "; the options are " + OPTION_NAMES);
             }
-            options.put(name, unquote(matcher.group("value")));
+            if (options.put(name, unquote(matcher.group("value"))) != null) {
+                throw new CommandException("the COPY option " + name + " is repeated");
+            }
         }
         return options;
     }

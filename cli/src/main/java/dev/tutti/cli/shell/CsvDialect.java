@@ -17,8 +17,13 @@ enum CsvDialect {
     CQLSH,
     /** Before Python 3.10 the CSV writer quoted a field that had a backslash, and escaped only quotes. */
     CQLSH_LEGACY,
-    /** Quotes and backslashes are escaped within quoted fields only. Collections are JSON, and blobs are Base64. */
-    DSBULK;
+    /**
+     * Quotes and backslashes are escaped within quoted fields only, and collections are JSON. Blobs are hexadecimal;
+     * {@link DialectInference} replaces this dialect by one of the next two if the user names it.
+     */
+    DSBULK,
+    DSBULK_BASE64,
+    DSBULK_HEX;
 
     private static final Pattern ESCAPE = Pattern.compile("\\\\(x\\p{XDigit}{2}|.?)", Pattern.DOTALL);
 
@@ -32,6 +37,24 @@ enum CsvDialect {
 
     String getName() {
         return name().toLowerCase(Locale.ROOT);
+    }
+
+    boolean isCqlsh() {
+        return this == CQLSH || this == CQLSH_LEGACY;
+    }
+
+    boolean isDsbulk() {
+        return this == DSBULK || this == DSBULK_BASE64 || this == DSBULK_HEX;
+    }
+
+    /** DSBulk and earlier exports write empty text for a zero duration, and distinguish it from null. */
+    boolean hasEmptyZeroDuration() {
+        return this == TUTTI || isDsbulk();
+    }
+
+    /** Returns whether 1 and 0 are booleans. A spreadsheet may write them so when it saves an export again. */
+    boolean hasNumericBooleans() {
+        return !isCqlsh();
     }
 
     boolean escapesWithBackslash() {
@@ -48,7 +71,7 @@ enum CsvDialect {
             case RFC4180, TUTTI -> field;
             case CQLSH -> unescapeText(unescapeText(field, "\"\\"), "\\nrtx");
             case CQLSH_LEGACY -> unescapeText(field, isQuoted ? "\"\\nrtx" : "\"");
-            case DSBULK -> {
+            case DSBULK, DSBULK_BASE64, DSBULK_HEX -> {
                 if (!isQuoted && field.contains("\"")) {
                     throw new IllegalArgumentException("the unquoted field " + field + " contains a quote");
                 }

@@ -2,72 +2,73 @@ package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
-import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.BoundStatementBuilder;
 import com.datastax.oss.driver.api.core.cql.PreparedStatement;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
-import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
+import dev.tutti.cli.shell.PendingWrites.WriteException;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.ProgressBars;
 import dev.tutti.cli.support.Quantities;
+import dev.tutti.cql.protocol.Wire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import me.tongfei.progressbar.ProgressBar;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one COPY FROM, and stops at the first row that is invalid or is not acknowledged. */
 final class CsvImporter {
-    private static final int MAX_IN_FLIGHT_WRITES = 128;
+    /** A larger row may exceed the server's limit of a key, element or request, so later rows wait for its result. */
+    private static final int MAX_PIPELINED_ROW_BYTES = Wire.MAX_SHORT_LENGTH;
 
     private final CqlSession session;
     private final ConsistencyLevel consistency;
     private final CopyStatement copy;
-    private final Queue<PendingWrite> pendingWrites = new ArrayDeque<>();
-    private long acknowledgedRowCount;
-
-    private record PendingWrite(long lineNumber, CompletableFuture<?> result) {}
+    private final PendingWrites pendingWrites;
 
     CsvImporter(CqlSession session, ConsistencyLevel consistency, CopyStatement copy) {
         this.session = session;
         this.consistency = consistency;
         this.copy = copy;
+        pendingWrites = new PendingWrites(session, copy.file());
     }
 
     /** Returns the number of rows written. */
     long importRows() throws IOException {
-        if (copy.dialect().isPresent() || Files.isRegularFile(copy.file())) {
-            return importFile(copy.file());
-        }
-        // A pipe can be read only once, and the inference of the dialect reads it first.
-        Path spoolFile = Files.createTempFile("tutti-import", ".csv");
-        try (OutputStream spool = Files.newOutputStream(spoolFile)) {
-            Files.copy(copy.file(), spool);
-            return importFile(spoolFile);
-        } finally {
-            Files.delete(spoolFile);
+        try {
+            if (!DialectInference.readsFile(copy) || Files.isRegularFile(copy.file())) {
+                return importFile(copy.file());
+            }
+            // A pipe can be read only once, and the inference of the dialect reads it first.
+            Path spoolFile = Files.createTempFile("tutti-import", ".csv");
+            try (OutputStream spool = Files.newOutputStream(spoolFile)) {
+                Files.copy(copy.file(), spool);
+                return importFile(spoolFile);
+            } finally {
+                Files.delete(spoolFile);
+            }
+        } catch (WriteException e) {
+            throw new CommandException(String.valueOf(e.getMessage()), e);
         }
     }
 
-    private long importFile(Path file) throws IOException {
-        CsvDialect dialect =
-                copy.dialect().isPresent() ? copy.dialect().get() : DialectInference.inferDialect(copy, file);
+    private long importFile(Path file) throws IOException, WriteException {
+        CopyStatement resolved = DialectInference.resolveStatement(copy, file);
         var progress = ProgressBars.createByteBuilder("Importing", Files.size(file));
         try (InputStream input = ProgressBar.wrap(Files.newInputStream(file), progress)) {
-            writeRows(new CsvRowReader(copy, dialect, input));
+            writeRows(new CsvRowReader(resolved, resolved.dialect().orElseThrow(), input));
         } catch (IOException | UncheckedIOException e) {
             boolean undecodable =
                     e instanceof CharacterCodingException || e.getCause() instanceof CharacterCodingException;
@@ -78,84 +79,62 @@ final class CsvImporter {
                                             + " WITH ENCODING = 'windows-1252' or 'UTF-16'"
                                     : ", " + e.getMessage()),
                     e);
-        } catch (CommandException e) {
-            throw createError(String.valueOf(e.getMessage()), e);
+        } catch (CommandException | DriverException e) {
+            throw createError(Errors.describeError(e), e);
         }
-        awaitWrites(0);
-        return acknowledgedRowCount;
+        return pendingWrites.awaitAllWrites();
     }
 
-    private void writeRows(CsvRowReader reader) throws IOException {
+    private void writeRows(CsvRowReader reader) throws IOException, WriteException {
         List<ColumnMetadata> columns = reader.getColumns();
         List<Integer> allIndexes = IntStream.range(0, columns.size()).boxed().toList();
         List<Integer> partitionIndexes = allIndexes.stream()
-                .filter(index -> columns.get(index).isStatic()
-                        || copy.table().getPartitionKey().contains(columns.get(index)))
+                .filter(index -> reader.isPartitionLevel(columns.get(index)))
                 .toList();
-        boolean hasStaticColumn = columns.stream().anyMatch(ColumnMetadata::isStatic);
         var inserts = new HashMap<List<Integer>, PreparedStatement>();
         for (var row = reader.readRow(); row.isPresent(); row = reader.readRow()) {
-            List<@Nullable Object> values = row.get();
-            // A partition without rows is exported as one line with only its key and its static columns.
-            boolean isStaticOnly = hasStaticColumn
-                    && allIndexes.stream()
-                            .allMatch(index -> values.get(index) == null || partitionIndexes.contains(index));
-            List<Integer> indexes = isStaticOnly ? partitionIndexes : allIndexes;
+            List<@Nullable ByteBuffer> values = row.get();
+            List<Integer> indexes = reader.isStaticOnly(values) ? partitionIndexes : allIndexes;
             PreparedStatement insert = inserts.computeIfAbsent(
                     indexes,
                     _ -> prepareInsert(indexes.stream().map(columns::get).toList()));
-            var boundValues = new ArrayList<@Nullable Object>();
-            indexes.forEach(index -> boundValues.add(values.get(index)));
-            awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
-            pendingWrites.add(new PendingWrite(
-                    reader.getLineNumber(),
-                    session.executeAsync(bindValues(insert, boundValues, reader.getLineNumber()))
-                            .toCompletableFuture()));
+            BoundStatementBuilder statement = insert.boundStatementBuilder().setConsistencyLevel(consistency);
+            long byteCount = 0;
+            for (int index = 0; index < indexes.size(); index++) {
+                // Null values stay unset, so that they write no tombstones.
+                ByteBuffer value = values.get(indexes.get(index));
+                if (value != null) {
+                    statement = statement.setBytesUnsafe(index, value);
+                    byteCount += Integer.BYTES + value.remaining();
+                }
+            }
+            pendingWrites.sendWrite(reader.getLineNumber(), statement.build());
+            if (byteCount > MAX_PIPELINED_ROW_BYTES) {
+                pendingWrites.awaitAllWrites();
+            }
         }
     }
 
     private PreparedStatement prepareInsert(List<ColumnMetadata> columns) {
-        return session.prepare("INSERT INTO %s (%s) VALUES (%s)"
+        // The driver caches statements by their text, with the types that the table had at the time.
+        String text = "INSERT INTO %s (%s) VALUES (%s) /* %s */"
                 .formatted(
                         copy.getQualifiedTableName(),
                         CopyStatement.joinNames(columns),
-                        String.join(", ", Collections.nCopies(columns.size(), "?"))));
-    }
-
-    /** Null values stay unset, so that they write no tombstones. */
-    private BoundStatement bindValues(PreparedStatement insert, List<@Nullable Object> values, long lineNumber) {
-        var statement =
-                insert.boundStatementBuilder().setConsistencyLevel(consistency).setIdempotence(true);
-        for (int index = 0; index < values.size(); index++) {
-            Object value = values.get(index);
-            try {
-                if (value != null) {
-                    statement = statement.set(index, value, CodecRegistry.DEFAULT.codecFor(statement.getType(index)));
-                }
-            } catch (IllegalArgumentException e) {
-                throw new CommandException(copy.file() + ", line " + lineNumber + ": " + e.getMessage(), e);
+                        String.join(", ", Collections.nCopies(columns.size(), "?")),
+                        UUID.randomUUID());
+        PreparedStatement insert = Retries.executeWithRetries(() -> session.prepare(text));
+        for (int index = 0; index < columns.size(); index++) {
+            ColumnMetadata column = columns.get(index);
+            if (!insert.getVariableDefinitions().get(index).getType().equals(column.getType())) {
+                throw new CommandException("the type of column " + column.getName() + " changed during the import");
             }
         }
-        return statement.build();
+        return insert;
     }
 
-    private void awaitWrites(int maxRemainingCount) {
-        while (pendingWrites.size() > maxRemainingCount) {
-            PendingWrite write = pendingWrites.remove();
-            try {
-                write.result().join();
-            } catch (CompletionException e) {
-                pendingWrites.clear();
-                throw new CommandException(
-                        copy.file() + ", line " + write.lineNumber() + ": " + Errors.describeError(e), e);
-            }
-            acknowledgedRowCount++;
-        }
-    }
-
-    private CommandException createError(String message, Exception cause) {
-        awaitWrites(0);
+    private CommandException createError(String message, Exception cause) throws WriteException {
         return new CommandException(
-                message + ". Imported " + Quantities.formatCount(acknowledgedRowCount, "earlier row"), cause);
+                message + ". Imported " + Quantities.formatCount(pendingWrites.awaitAllWrites(), "earlier row"), cause);
     }
 }

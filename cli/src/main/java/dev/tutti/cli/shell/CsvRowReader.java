@@ -1,24 +1,29 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
-import com.datastax.oss.driver.api.core.type.DataType;
+import com.datastax.oss.protocol.internal.util.Bytes;
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the rows of a CSV file as typed values of a table's columns. Blank rows are skipped. */
+/** Reads the rows of a CSV file as the stored values of a table's columns. Blank rows are skipped. */
 final class CsvRowReader {
     private static final int MAX_HEADER_LENGTH = 1 << 20;
 
@@ -27,25 +32,28 @@ final class CsvRowReader {
     private final DsbulkValues dsbulkValues;
     private final CsvRecords records;
     private final List<ColumnMetadata> columns;
+    private final List<CqlType> types;
+    private final List<ColumnMetadata> primaryKey;
     private long lineNumber;
 
     /** The caller closes {@code input}. */
     CsvRowReader(CopyStatement copy, CsvDialect dialect, InputStream input) throws IOException {
         this.dialect = dialect;
-        this.dsbulkValues = new DsbulkValues(copy.dialect().isPresent());
+        this.dsbulkValues = new DsbulkValues(dialect);
         this.copy = copy;
-        var text = new BufferedReader(new InputStreamReader(
-                BOMInputStream.builder()
-                        .setInputStream(input)
-                        .setByteOrderMarks(ByteOrderMark.UTF_8)
-                        .get(),
-                copy.encoding().newDecoder()));
+        var text = new BufferedReader(new InputStreamReader(input, copy.encoding().newDecoder()));
+        text.mark(1);
+        if (text.read() != ByteOrderMark.UTF_BOM) {
+            text.reset();
+        }
         for (int index = 0; index < copy.skippedLineCount(); index++) {
             text.readLine();
         }
         String delimiter = copy.hasHeader() ? inferDelimiter(text) : ",";
         records = CsvRecords.openRecords(text, copy.delimiter().orElse(delimiter), dialect);
         columns = copy.hasHeader() ? readHeader() : copy.columns();
+        types = columns.stream().map(column -> ColumnTypes.convertType(column.getType())).toList();
+        primaryKey = copy.table().getPrimaryKey();
         for (ColumnMetadata keyColumn : copy.table().getPartitionKey()) {
             if (!columns.contains(keyColumn)) {
                 throw createError("the partition key column " + keyColumn.getName() + " is missing");
@@ -63,36 +71,97 @@ final class CsvRowReader {
         return lineNumber;
     }
 
-    /** Returns one value per column, or empty at the end of the file. */
-    Optional<List<@Nullable Object>> readRow() throws IOException {
-        return readRecord(columns.size()).map(this::parseFields);
+    /** Returns one value per column, with a valid key, or empty at the end of the file. */
+    Optional<List<@Nullable ByteBuffer>> readRow() throws IOException {
+        return readFields().map(this::parseFields);
     }
 
-    private List<@Nullable Object> parseFields(List<@Nullable String> fields) {
-        if (fields.size() < columns.size()
-                || !fields.stream().skip(columns.size()).allMatch(CsvRowReader::isBlank)) {
-            throw createError("expected " + columns.size() + " fields, but found " + fields.size());
-        }
-        var values = new ArrayList<@Nullable Object>();
-        for (ColumnMetadata column : columns) {
-            String field = fields.get(values.size());
-            if (field != null && dialect == CsvDialect.TUTTI) {
-                field = FormulaEscaping.unescapeText(field);
+    /** Returns one unparsed field per column, or empty at the end of the file. */
+    Optional<List<@Nullable String>> readFields() throws IOException {
+        return readRecord(columns.size()).map(fields -> {
+            if (fields.size() < columns.size()
+                    || !fields.stream().skip(columns.size()).allMatch(CsvRowReader::isBlank)) {
+                throw createError("expected " + columns.size() + " fields, but found " + fields.size());
             }
-            try {
-                values.add(field == null ? null : parseValue(column.getType(), field));
-            } catch (IllegalArgumentException e) {
-                throw createError("column " + column.getName() + ": " + e.getMessage());
-            }
+            return fields.subList(0, columns.size());
+        });
+    }
+
+    /** Formats a result of {@link #readRow} or {@link #readFields} for a message. */
+    String formatRow(List<?> row) {
+        return IntStream.range(0, row.size())
+                .mapToObj(index -> row.get(index) instanceof ByteBuffer value
+                        ? ValueText.formatValue(types.get(index), Bytes.getArray(value), true)
+                        : String.valueOf(row.get(index)))
+                .toList()
+                .toString();
+    }
+
+    boolean isPartitionLevel(ColumnMetadata column) {
+        return column.isStatic() || copy.table().getPartitionKey().contains(column);
+    }
+
+    /** A partition without rows is exported as one line with only its key and its static columns. */
+    boolean isStaticOnly(List<@Nullable ByteBuffer> values) {
+        return columns.stream().anyMatch(ColumnMetadata::isStatic)
+                && IntStream.range(0, columns.size())
+                        .allMatch(index -> mayBeNull(index, values.get(index)) || isPartitionLevel(columns.get(index)));
+    }
+
+    /** DSBulk writes a null collection as an empty one, which holds only its entry count. */
+    private boolean mayBeNull(int index, @Nullable ByteBuffer value) {
+        return value == null
+                || (dialect.isDsbulk()
+                        && types.get(index) instanceof CollectionType
+                        && value.remaining() == Integer.BYTES
+                        && !primaryKey.contains(columns.get(index)));
+    }
+
+    private List<@Nullable ByteBuffer> parseFields(List<@Nullable String> fields) {
+        var values = new ArrayList<@Nullable ByteBuffer>();
+        for (String field : fields) {
+            byte[] value = parseField(values.size(), field);
+            values.add(value == null ? null : ByteBuffer.wrap(value));
         }
+        checkKey(values);
         return values;
     }
 
-    private @Nullable Object parseValue(DataType type, String field) {
-        return dialect == CsvDialect.DSBULK ? dsbulkValues.parseValue(type, field) : ValueText.parseValue(type, field);
+    private byte @Nullable [] parseField(int index, @Nullable String field) {
+        if (field == null) {
+            return null;
+        }
+        CqlType type = types.get(index);
+        try {
+            byte[] value = dialect.isDsbulk()
+                    ? dsbulkValues.parseValue(type, field)
+                    : ValueText.parseValue(
+                            type, dialect == CsvDialect.TUTTI ? FormulaEscaping.unescapeText(field) : field, dialect);
+            if (value != null && copy.table().getClusteringColumns().containsKey(columns.get(index))) {
+                // The server refuses a clustering value that exceeds a limit of this encoding.
+                type.toOrderedBytes(value);
+            }
+            return value;
+        } catch (IllegalArgumentException | CqlException e) {
+            throw createError("column " + columns.get(index).getName() + ": " + e.getMessage());
+        }
     }
 
-    /** Skips blank records, except one of {@code columnCount} fields in which white space is a text key. */
+    /** The server's refusal of a key would arrive only after later rows were sent. */
+    private void checkKey(List<@Nullable ByteBuffer> values) {
+        List<ColumnMetadata> partitionKey = copy.table().getPartitionKey();
+        for (ColumnMetadata column : isStaticOnly(values) ? partitionKey : primaryKey) {
+            int index = columns.indexOf(column);
+            ByteBuffer value = index < 0 ? null : values.get(index);
+            if (value == null) {
+                throw createError("the key column " + column.getName() + " has no value");
+            } else if (!value.hasRemaining() && partitionKey.equals(List.of(column))) {
+                throw createError("the partition key column " + column.getName() + " is empty");
+            }
+        }
+    }
+
+    /** Skips blank records, except one of {@code columnCount} fields whose blank fields are a partition key. */
     private Optional<List<@Nullable String>> readRecord(int columnCount) throws IOException {
         while (true) {
             lineNumber = copy.skippedLineCount() + records.getLineCount() + 1;
@@ -104,16 +173,17 @@ final class CsvRowReader {
             }
             if (fields.isEmpty()
                     || !fields.get().stream().allMatch(CsvRowReader::isBlank)
-                    || (fields.get().size() == columnCount && hasTextKey(fields.get()))) {
+                    || (fields.get().size() == columnCount && hasPartitionKey(fields.get()))) {
                 return fields;
             }
         }
     }
 
-    private boolean hasTextKey(List<@Nullable String> fields) {
-        return copy.table().getPartitionKey().stream().allMatch(column -> {
-            String field = fields.get(columns.indexOf(column));
-            return ValueText.isText(column.getType()) && field != null && !field.isEmpty();
+    private boolean hasPartitionKey(List<@Nullable String> fields) {
+        List<ColumnMetadata> partitionKey = copy.table().getPartitionKey();
+        return partitionKey.stream().map(columns::indexOf).allMatch(index -> {
+            byte[] value = parseField(index, fields.get(index));
+            return value != null && (value.length > 0 || partitionKey.size() > 1);
         });
     }
 
@@ -135,8 +205,7 @@ final class CsvRowReader {
             names.removeLast();
         }
         List<ColumnMetadata> header = names.stream()
-                .map(name -> findColumn(FormulaEscaping.unescapeText(
-                        Objects.requireNonNullElse(name, "").strip())))
+                .map(name -> findColumn(FormulaEscaping.unescapeText(Objects.requireNonNullElse(name, ""))))
                 .toList();
         if (new HashSet<>(header).size() < header.size()) {
             throw createError("the header repeats a column: " + names);
@@ -144,15 +213,23 @@ final class CsvRowReader {
         return header;
     }
 
+    /** Prefers the exact name, and otherwise ignores case and surrounding white space. */
     private ColumnMetadata findColumn(String name) {
-        return copy.columns().stream()
-                .filter(column -> column.getName().asInternal().equalsIgnoreCase(name))
-                .max(Comparator.comparing(
-                        column -> column.getName().asInternal().equals(name)))
+        List<ColumnMetadata> matches = Stream.<Predicate<String>>of(
+                        name::equals, name.strip()::equals, name.strip()::equalsIgnoreCase)
+                .map(isMatch -> copy.columns().stream()
+                        .filter(column -> isMatch.test(column.getName().asInternal()))
+                        .toList())
+                .filter(candidates -> !candidates.isEmpty())
+                .findFirst()
                 .orElseThrow(() -> createError("the header's field '" + name + "' is none of the columns "
                         + CopyStatement.joinNames(copy.columns())
                         + ". Add WITH HEADER = false if the file has no header,"
                         + " or WITH SKIPROWS = n if n lines precede it"));
+        if (matches.size() > 1) {
+            throw createError("the header's field '" + name + "' can be any of " + CopyStatement.joinNames(matches));
+        }
+        return matches.getFirst();
     }
 
     private static boolean isBlank(@Nullable String field) {

@@ -1,128 +1,128 @@
 package dev.tutti.cli.shell;
 
-import com.datastax.oss.driver.api.core.CqlIdentifier;
-import com.datastax.oss.driver.api.core.data.TupleValue;
-import com.datastax.oss.driver.api.core.data.UdtValue;
-import com.datastax.oss.driver.api.core.type.DataType;
-import com.datastax.oss.driver.api.core.type.DataTypes;
-import com.datastax.oss.driver.api.core.type.ListType;
-import com.datastax.oss.driver.api.core.type.MapType;
-import com.datastax.oss.driver.api.core.type.SetType;
-import com.datastax.oss.driver.api.core.type.TupleType;
-import com.datastax.oss.driver.api.core.type.UserDefinedType;
-import com.datastax.oss.driver.api.core.type.codec.registry.CodecRegistry;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.TupleType;
+import dev.tutti.cql.types.UserType;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Parses the values that DSBulk writes differently from CQL: booleans, blobs, collections, tuples and user-defined types. */
+/** Parses the values that DSBulk writes differently from CQL: blobs, collections, tuples and user-defined types. */
 final class DsbulkValues {
-    private static final JsonFactory JSON = new JsonFactory();
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+    private static final int BASE64_GROUP_LENGTH = 4;
 
-    private final boolean acceptsBase64;
+    private final CsvDialect dialect;
 
-    /** @param acceptsBase64 false if the dialect is only inferred, since hexadecimal digits are valid Base64 too */
-    DsbulkValues(boolean acceptsBase64) {
-        this.acceptsBase64 = acceptsBase64;
+    DsbulkValues(CsvDialect dialect) {
+        this.dialect = dialect;
     }
 
     /** @throws IllegalArgumentException if {@code text} is not a value of {@code type} */
-    @Nullable
-    Object parseValue(DataType type, String text) {
-        if (type.equals(DataTypes.BOOLEAN) && (text.equals("1") || text.equals("0"))) {
-            return text.equals("1");
-        } else if (type.equals(DataTypes.BLOB) && acceptsBase64) {
-            return ByteBuffer.wrap(Base64.getDecoder().decode(text));
-        } else if (!(type instanceof ListType
-                || type instanceof SetType
-                || type instanceof MapType
-                || type instanceof TupleType
-                || type instanceof UserDefinedType)) {
-            return ValueText.parseValue(type, text);
+    byte @Nullable [] parseValue(CqlType type, String text) {
+        if (type == NativeType.BLOB && (text.isEmpty() || dialect == CsvDialect.DSBULK_BASE64)) {
+            return parseBase64(text);
+        } else if (type instanceof NativeType || text.isBlank()) {
+            return ValueText.parseValue(type, text, dialect);
         }
         try (JsonParser parser = JSON.createParser(text)) {
             parser.nextToken();
-            Object value = parseJson(type, parser);
+            byte[] value = parseJson(type, parser);
             checkToken(parser.nextToken(), null);
             return value;
-        } catch (IOException e) {
-            throw new IllegalArgumentException("'" + text + "' is not the JSON of a " + type.asCql(false, true), e);
+        } catch (IOException | CqlException e) {
+            throw new IllegalArgumentException(
+                    "'" + CqlException.abbreviate(text) + "' is not the JSON of a " + type, e);
         }
     }
 
-    private @Nullable Object parseJson(DataType type, JsonParser parser) throws IOException {
+    /** DSBulk pads Base64. Without that check, every hexadecimal blob would be valid Base64 too. */
+    private static byte[] parseBase64(String text) {
+        if (text.length() % BASE64_GROUP_LENGTH != 0) {
+            throw new IllegalArgumentException("'" + CqlException.abbreviate(text) + "' is not padded Base64");
+        }
+        return Base64.getDecoder().decode(text);
+    }
+
+    private byte @Nullable [] parseJson(CqlType type, JsonParser parser) throws IOException {
         if (parser.currentToken() == JsonToken.VALUE_NULL) {
             return null;
         }
         return switch (type) {
-            case ListType list -> parseElements(list.getElementType(), parser);
-            case SetType set -> new LinkedHashSet<>(parseElements(set.getElementType(), parser));
-            case MapType map -> parseEntries(map, parser);
+            case CollectionType collection -> parseCollection(collection, parser);
             case TupleType tuple -> parseTuple(tuple, parser);
-            case UserDefinedType userType -> parseFields(userType, parser);
-            default -> {
+            case UserType userType -> parseFields(userType, parser);
+            case NativeType _ -> {
                 if (parser.currentToken() == null || !parser.currentToken().isScalarValue()) {
                     throw new IOException("expected a scalar, but found " + parser.currentToken());
                 }
-                yield parseValue(type, parser.getText());
+                yield parseValue(type, getText(parser));
             }
         };
     }
 
-    private List<@Nullable Object> parseElements(DataType elementType, JsonParser parser) throws IOException {
-        checkToken(parser.currentToken(), JsonToken.START_ARRAY);
-        var elements = new ArrayList<@Nullable Object>();
-        while (parser.nextToken() != JsonToken.END_ARRAY) {
-            elements.add(parseJson(elementType, parser));
+    private byte[] parseCollection(CollectionType type, JsonParser parser) throws IOException {
+        boolean isMap = type.kind() == CollectionType.Kind.MAP;
+        checkToken(parser.currentToken(), isMap ? JsonToken.START_OBJECT : JsonToken.START_ARRAY);
+        var items = new ArrayList<byte[]>();
+        while (parser.nextToken() != (isMap ? JsonToken.END_OBJECT : JsonToken.END_ARRAY)) {
+            CqlType itemType = type.getItemType(items.size());
+            byte[] item = parser.currentToken() == JsonToken.FIELD_NAME
+                    ? parseValue(itemType, getText(parser))
+                    : parseJson(itemType, parser);
+            if (item == null) {
+                throw new IOException("a collection cannot hold null");
+            }
+            items.add(item);
         }
-        return elements;
+        return type.join(items);
     }
 
-    private Map<@Nullable Object, @Nullable Object> parseEntries(MapType type, JsonParser parser) throws IOException {
-        checkToken(parser.currentToken(), JsonToken.START_OBJECT);
-        var entries = new LinkedHashMap<@Nullable Object, @Nullable Object>();
-        while (parser.nextToken() != JsonToken.END_OBJECT) {
-            Object key = parseValue(type.getKeyType(), parser.currentName());
-            parser.nextToken();
-            entries.put(key, parseJson(type.getValueType(), parser));
-        }
-        return entries;
-    }
-
-    private TupleValue parseTuple(TupleType type, JsonParser parser) throws IOException {
+    private byte[] parseTuple(TupleType type, JsonParser parser) throws IOException {
         checkToken(parser.currentToken(), JsonToken.START_ARRAY);
-        TupleValue tuple = type.newValue();
-        for (int index = 0; index < tuple.size(); index++) {
+        var components = new ArrayList<byte @Nullable []>();
+        for (CqlType componentType : type.componentTypes()) {
             parser.nextToken();
-            DataType componentType = tuple.getType(index);
-            tuple = tuple.set(index, parseJson(componentType, parser), CodecRegistry.DEFAULT.codecFor(componentType));
+            components.add(parseJson(componentType, parser));
         }
         checkToken(parser.nextToken(), JsonToken.END_ARRAY);
-        return tuple;
+        return ColumnTypes.joinComponents(components);
     }
 
-    private UdtValue parseFields(UserDefinedType type, JsonParser parser) throws IOException {
+    private byte[] parseFields(UserType type, JsonParser parser) throws IOException {
         checkToken(parser.currentToken(), JsonToken.START_OBJECT);
-        UdtValue value = type.newValue();
+        List<String> names = ColumnTypes.getFieldNames(type);
+        var fields = new ArrayList<byte @Nullable []>(Collections.nCopies(names.size(), null));
         while (parser.nextToken() != JsonToken.END_OBJECT) {
-            int index = type.getFieldNames().indexOf(CqlIdentifier.fromInternal(parser.currentName()));
+            int index = names.indexOf(parser.currentName());
             if (index < 0) {
                 throw new IOException("unknown field " + parser.currentName());
             }
             parser.nextToken();
-            DataType fieldType = value.getType(index);
-            value = value.set(index, parseJson(fieldType, parser), CodecRegistry.DEFAULT.codecFor(fieldType));
+            fields.set(index, parseJson(type.getTuple().componentTypes().get(index), parser));
         }
-        return value;
+        return ColumnTypes.joinComponents(fields);
+    }
+
+    /** A JSON escape can denote half of a surrogate pair, which UTF-8 would store as a question mark. */
+    private static String getText(JsonParser parser) throws IOException {
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(parser.getText())) {
+            throw new IOException("a string has an unpaired surrogate");
+        }
+        return parser.getText();
     }
 
     private static void checkToken(@Nullable JsonToken actual, @Nullable JsonToken expected) throws IOException {

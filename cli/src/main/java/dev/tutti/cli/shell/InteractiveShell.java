@@ -1,7 +1,7 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlSession;
-import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.Errors;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.regex.Pattern;
@@ -52,18 +52,21 @@ final class InteractiveShell {
         while (true) {
             try {
                 for (Script.Statement statement :
-                        Script.parse(reader.readLine(createPrompt())).statements()) {
+                        Script.parseDecoded(reader.readLine(createPrompt())).statements()) {
                     if (StatementRunner.isExit(statement.text())) {
                         return;
                     }
                     runner.runStatement(statement.text());
                 }
-            } catch (CommandException e) {
-                terminal.writer().println("Error: " + e.getMessage());
             } catch (UserInterruptException e) {
                 terminal.flush();
             } catch (EndOfFileException e) {
                 return;
+            } catch (RuntimeException e) {
+                terminal.writer().println("Error: " + Errors.describeError(e));
+                if (terminal.writer().checkError()) {
+                    throw e;
+                }
             }
         }
     }

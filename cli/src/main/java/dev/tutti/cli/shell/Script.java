@@ -1,5 +1,6 @@
 package dev.tutti.cli.shell;
 
+import dev.tutti.cli.support.CommandException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -13,10 +14,26 @@ import java.util.regex.Pattern;
 record Script(List<Statement> statements, boolean terminated) {
     /** Possessive quantifiers keep a long literal from exhausting the stack. */
     private static final Pattern TOKEN = Pattern.compile(
-            "(?<comment>(?:--|//)[^\\n]*+|/\\*.*?\\*/)|'[^']*+'?|\"[^\"]*+\"?|\\$\\$.*?(?:\\$\\$|\\z)|/\\*.*+|\\w++|.",
+            "(?<comment>(?:--|//)[^\\r\\n]*+|/\\*.*?\\*/)|'[^']*+'?|\"[^\"]*+\"?|\\$\\$.*?(?:\\$\\$|\\z)|/\\*.*+|\\w++|\\r\\n|.",
             Pattern.DOTALL);
 
+    private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
+
     record Statement(String text, int lineNumber) {}
+
+    /**
+     * Parses text that the JVM decoded from an argument or the terminal, replacing invalid bytes by U+FFFD.
+     *
+     * @throws CommandException if {@code source} has that character
+     */
+    static Script parseDecoded(String source) {
+        if (source.contains("\uFFFD")) {
+            throw new CommandException("the statement has bytes that are invalid in the locale's character set "
+                    + System.getProperty("native.encoding") + ", or the character U+FFFD. Set LC_ALL to the text's"
+                    + " locale, or pass the statement in a UTF-8 file with -f");
+        }
+        return parse(source);
+    }
 
     static Script parse(String source) {
         var statements = new ArrayList<Statement>();
@@ -40,7 +57,7 @@ record Script(List<Statement> statements, boolean terminated) {
                 inBatch = token.equalsIgnoreCase("BEGIN");
                 text.append(token);
             }
-            lineNumber += (int) matcher.group().chars().filter(c -> c == '\n').count();
+            lineNumber += (int) LINE_END.matcher(matcher.group()).results().count();
         }
         if (!text.isEmpty()) {
             statements.add(new Statement(text.toString().strip(), firstLineNumber));

@@ -10,6 +10,7 @@ import dev.tutti.cql.CqlSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -19,7 +20,10 @@ import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
 
 /** The CQL shell. */
 @Command(
@@ -50,6 +54,9 @@ public final class ShellCommand extends Subcommand {
     @Nullable
     String keyspace;
 
+    @Spec
+    CommandSpec shellSpec = CommandSpec.create();
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -58,14 +65,14 @@ public final class ShellCommand extends Subcommand {
 
     @Override
     protected void run(PrintWriter output) throws IOException {
-        String source = readSource();
+        Script script = readScript();
         try (CqlSession session =
                 Sessions.connect(new InetSocketAddress(connection.getHost(), port), connection.readLogin())) {
             if (keyspace != null) {
                 session.execute("USE " + keyspace);
             }
-            if (source != null) {
-                runScript(Script.parse(source), new StatementRunner(session, output, getErrorOutput(), () -> true));
+            if (script != null) {
+                runScript(script, new StatementRunner(session, output, getErrorOutput(), () -> true));
                 return;
             }
             try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
@@ -76,19 +83,19 @@ public final class ShellCommand extends Subcommand {
     }
 
     /** Returns null if the statements come from a terminal. */
-    private @Nullable String readSource() throws IOException {
+    private @Nullable Script readScript() throws IOException {
         if (statements != null && file != null) {
-            throw new CommandException("-e and -f exclude each other");
+            throw new ParameterException(shellSpec.commandLine(), "-e and -f exclude each other");
+        } else if (statements != null) {
+            return Script.parseDecoded(statements);
+        } else if (file == null && ProgressBars.isTerminal()) {
+            return null;
         }
-        if (file == null) {
-            return statements != null || ProgressBars.isTerminal()
-                    ? statements
-                    : new String(System.in.readAllBytes(), StandardCharsets.UTF_8);
-        }
+        var bytes = ByteBuffer.wrap(file == null ? System.in.readAllBytes() : Files.readAllBytes(file));
         try {
-            return Files.readString(file).replaceFirst("^\uFEFF", "");
+            return Script.parse(StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replaceFirst("^\uFEFF", ""));
         } catch (CharacterCodingException e) {
-            throw new CommandException(file + " is not UTF-8 text", e);
+            throw new CommandException((file == null ? "standard input" : file) + " is not UTF-8 text", e);
         }
     }
 

@@ -8,9 +8,11 @@ import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.CommandLines;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Quantities;
 import dev.tutti.cli.support.TextTable;
+import dev.tutti.cql.types.CqlType;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** Runs CQL statements and the shell's own (CONSISTENCY, COPY, HELP), and prints their results. */
@@ -28,6 +31,8 @@ final class StatementRunner {
                     DefaultConsistencyLevel.values())
             .filter(level -> level.name().matches("(LOCAL_)?(ONE|QUORUM)|TWO|THREE|ALL"))
             .toList();
+    private static final Pattern DESCRIPTION = Pattern.compile("(?i)DESC(RIBE)?\\b");
+    private static final Pattern SELECTION = Pattern.compile("(?i)SELECT\\b");
     private static final String HELP =
             """
             End a CQL statement with a semicolon. Tab completes keywords and names. The shell adds:
@@ -70,6 +75,8 @@ final class StatementRunner {
                 case "COPY" -> runCopy(CopyStatement.parse(statement, session));
                 default -> runQuery(statement);
             }
+            // The next statement may delete what this one printed.
+            CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
             throw new CommandException(Errors.describeError(e), e);
         } finally {
@@ -92,15 +99,20 @@ final class StatementRunner {
         } else {
             long rowCount = CsvExporter.exportRows(session, consistency, copy);
             errorOutput.println("Exported " + Quantities.formatCount(rowCount, "row") + " to " + copy.file() + ".");
+            if (!copy.hasHeader() && !copy.hasColumnList()) {
+                errorOutput.println("The columns are " + CopyStatement.joinNames(copy.columns()) + ".");
+            }
         }
     }
 
     private void runQuery(String query) {
+        boolean isDescription = DESCRIPTION.matcher(query).lookingAt();
         ResultSet result = session.execute(SimpleStatement.newInstance(query)
+                .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
                 .setConsistencyLevel(consistency)
                 .setPageSize(PAGE_ROW_COUNT));
         result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
-        if (result.getColumnDefinitions().contains("create_statement")) {
+        if (isDescription && result.getColumnDefinitions().contains("create_statement")) {
             result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));
         } else if (result.getColumnDefinitions().size() > 0) {
             printRows(result);
@@ -118,12 +130,14 @@ final class StatementRunner {
             var table = new TextTable(headers);
             for (int index = 0; index < PAGE_ROW_COUNT && rows.hasNext(); index++, rowCount++) {
                 Row row = rows.next();
+                List<CqlType> types = ColumnTypes.convertTypes(row.getColumnDefinitions());
                 table.addRow(IntStream.range(0, row.size())
-                        .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column)))
+                        .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column, types.get(column), false)))
                         .toArray());
             }
             table.print(output);
             output.println();
+            CommandLines.checkOutput(output);
         } while (rows.hasNext() && nextPageConfirmation.getAsBoolean());
         output.println("(" + Quantities.formatCount(rowCount, "row") + ")");
     }

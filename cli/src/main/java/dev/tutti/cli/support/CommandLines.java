@@ -21,8 +21,31 @@ public final class CommandLines {
         return commandLine
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_WIDTH)
+                .setExecutionStrategy(CommandLines::runCommand)
                 .setParameterExceptionHandler(CommandLines::reportUsageError)
                 .setExecutionExceptionHandler(CommandLines::reportFailure);
+    }
+
+    /**
+     * Flushes {@code output}, which is standard output. It and the {@code System.out} beneath it swallow write errors.
+     *
+     * @throws CommandException if a write has failed, as on a full disk or a closed pipe
+     */
+    public static void checkOutput(PrintWriter output) {
+        if (output.checkError() || System.out.checkError()) {
+            throw new CommandException("cannot write to standard output, so the output is incomplete");
+        }
+    }
+
+    private static int runCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        CommandLine command = parseResult.asCommandLineList().getLast();
+        try {
+            checkOutput(command.getOut());
+            return exitCode;
+        } catch (CommandException e) {
+            return reportFailure(e, command, parseResult);
+        }
     }
 
     private static void configureHelp(CommandLine commandLine) {

@@ -37,6 +37,13 @@ class ScriptTest {
         assertThat(Script.parse(source).terminated()).isFalse();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"\n", "\r\n", "\r"})
+    void endsCommentsAndCountsLinesAtEveryLineEnd(String lineEnd) {
+        assertThat(Script.parse("-- a\nUSE b; // c\n\nUSE d;\n".replace("\n", lineEnd)).statements())
+                .containsExactly(new Statement("USE b", 2), new Statement("USE d", 4));
+    }
+
     @Test
     void parsesLongLiteral() {
         assertThat(Script.parse("INSERT '" + "x;".repeat(1_000_000) + "';").statements())

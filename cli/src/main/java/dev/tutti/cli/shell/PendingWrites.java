@@ -1,0 +1,102 @@
+package dev.tutti.cli.shell;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import dev.tutti.cli.support.Errors;
+import dev.tutti.cli.support.Quantities;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+
+/** The writes of an import that are in flight, in the order of their lines. Not thread-safe. */
+final class PendingWrites {
+    private static final int MAX_IN_FLIGHT_WRITES = 128;
+
+    private final CqlSession session;
+    private final Path file;
+    private final Deque<PendingWrite> writes = new ArrayDeque<>();
+    private long acknowledgedRowCount;
+
+    private record PendingWrite(long lineNumber, BoundStatement statement, CompletableFuture<?> result) {}
+
+    /** A write failed. The message says which rows were written. */
+    static final class WriteException extends Exception {
+        private static final long serialVersionUID = 1L;
+
+        WriteException(String message, Throwable cause) {
+            super(message, cause);
+        }
+    }
+
+    PendingWrites(CqlSession session, Path file) {
+        this.session = session;
+        this.file = file;
+    }
+
+    void sendWrite(long lineNumber, BoundStatement statement) throws WriteException {
+        awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
+        // The driver would draw a timestamp per attempt, with which a retry would overwrite a later line.
+        BoundStatement repeatable = statement
+                .setQueryTimestamp(session.getContext().getTimestampGenerator().next())
+                .setIdempotent(true);
+        writes.add(new PendingWrite(
+                lineNumber, repeatable, session.executeAsync(repeatable).toCompletableFuture()));
+    }
+
+    /** Returns the number of all acknowledged rows. */
+    long awaitAllWrites() throws WriteException {
+        awaitWrites(0);
+        return acknowledgedRowCount;
+    }
+
+    private void awaitWrites(int maxRemainingCount) throws WriteException {
+        while (writes.size() > maxRemainingCount) {
+            PendingWrite write = writes.remove();
+            try {
+                awaitAcknowledgement(write);
+            } catch (CompletionException | DriverException e) {
+                throw new WriteException(describeFailure(write, e), e);
+            }
+            acknowledgedRowCount++;
+        }
+    }
+
+    private void awaitAcknowledgement(PendingWrite write) {
+        try {
+            write.result().join();
+        } catch (CompletionException e) {
+            if (e.getCause() == null || !Retries.isTransient(e.getCause())) {
+                throw e;
+            }
+            Retries.executeWithRetries(() -> session.execute(write.statement()));
+        }
+    }
+
+    /** Waits for the later writes, so that none is sent or retried after the report. */
+    private String describeFailure(PendingWrite write, RuntimeException error) {
+        String message = "%s, line %d: %s. Imported %s"
+                .formatted(
+                        file,
+                        write.lineNumber(),
+                        Errors.describeError(error),
+                        Quantities.formatCount(acknowledgedRowCount, "earlier row"));
+        if (Retries.isTransient(error)) {
+            message += ". The row of line " + write.lineNumber() + " may have been written";
+        }
+        if (writes.isEmpty()) {
+            return message;
+        }
+        long writtenCount = writes.stream()
+                .filter(later -> later.result().handle((_, e) -> e == null).join())
+                .count();
+        return message
+                + ". Of %s up to line %d, %d were written and the others may have been; no later line was sent"
+                        .formatted(
+                                Quantities.formatCount(writes.size(), "later row"),
+                                writes.getLast().lineNumber(),
+                                writtenCount);
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tutti.cli.shell;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ExportFileTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void replacesTheTargetOfALinkAndKeepsItsMode() throws IOException {
+        Path target = Files.writeString(directory.resolve("tracks.csv"), "old");
+        var mode = PosixFilePermissions.fromString("rw-------");
+        Files.setPosixFilePermissions(target, mode);
+        Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), target.getFileName());
+
+        ExportFile.writeFile(link, ExportFileTest::writeRow);
+
+        assertThat(link).isSymbolicLink();
+        assertThat(target).hasContent("new");
+        assertThat(Files.getPosixFilePermissions(target)).isEqualTo(mode);
+    }
+
+    @Test
+    void createsTheMissingTargetOfALinkOverAStalePartialFile() throws IOException {
+        Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), Path.of("tracks.csv"));
+        Files.writeString(directory.resolve("tracks.csv.partial"), "the rows of a killed export");
+
+        ExportFile.writeFile(link, ExportFileTest::writeRow);
+
+        assertThat(link).isSymbolicLink().hasContent("new");
+    }
+
+    @Test
+    void keepsTheOldFileAfterAFailure() throws IOException {
+        Path target = Files.writeString(directory.resolve("tracks.csv"), "old");
+
+        assertThatIOException()
+                .isThrownBy(() -> ExportFile.writeFile(target, output -> {
+                    writeRow(output);
+                    throw new IOException("no space");
+                }));
+
+        assertThat(target).hasContent("old");
+        assertThat(directory.resolve("tracks.csv.partial")).doesNotExist();
+    }
+
+    private static long writeRow(OutputStream output) throws IOException {
+        output.write("new".getBytes(UTF_8));
+        return 1;
+    }
+}

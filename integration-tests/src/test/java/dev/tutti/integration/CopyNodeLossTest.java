@@ -1,0 +1,97 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import java.io.BufferedReader;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A named pipe holds each COPY until a node is paused, so that the node dies with requests in flight. */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CopyNodeLossTest {
+    /** Lets requests reach the paused node. If none has, the test passes without showing anything. */
+    private static final Duration PAUSE = Duration.ofSeconds(3);
+
+    private TestCluster cluster;
+    private CqlSession session;
+    private Path pipe;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start("copy-node-loss", 3);
+        session = cluster.connect(1);
+        session.execute("CREATE KEYSPACE test WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
+        session.execute("CREATE TABLE test.events (id int, position int, state text, PRIMARY KEY (id, position))");
+        pipe = directory.resolve("pipe");
+        CommandResult.runProcess(new ProcessBuilder("mkfifo", pipe.toString())).assertSuccess();
+    }
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        session.close();
+        cluster.close();
+    }
+
+    @Test
+    void retriedLineDoesNotOverwriteALaterOne() throws Exception {
+        int keyCount = 60;
+        Future<CommandResult> result = startShell("COPY test.events FROM '" + pipe + "' WITH DIALECT = 'rfc4180'");
+        try (Writer input = Files.newBufferedWriter(pipe)) {
+            input.append("id,position,state\n-1,0,later\n").flush();
+            TestCluster.awaitCondition("the import has prepared its statement")
+                    .until(() -> session.execute("SELECT * FROM test.events WHERE id = -1").one() != null);
+            cluster.signalNode(3, "STOP");
+            for (int id = 0; id < keyCount; id++) {
+                input.write(id + ",0,earlier\n" + id + ",0,later\n");
+            }
+        }
+        killPausedNode();
+
+        result.get().assertSuccess("Imported 121 rows");
+        assertThat(session.execute(SimpleStatement.newInstance("SELECT state FROM test.events").setIdempotent(true)).all())
+                .extracting(row -> row.getString(0))
+                .hasSize(keyCount + 1)
+                .containsOnly("later");
+    }
+
+    @Test
+    void exportContinuesOnOtherNodes() throws Exception {
+        int partitionCount = 60;
+        int rowsPerPartition = 1_000;
+        String positions = IntStream.range(0, rowsPerPartition).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        for (int id = 0; id < partitionCount; id++) {
+            session.execute("UPDATE test.events SET state = 'played' WHERE id = " + id + " AND position IN (" + positions + ")");
+        }
+        Future<CommandResult> result = startShell("COPY test.events TO '" + pipe + "' WITH HEADER = false");
+        try (BufferedReader output = Files.newBufferedReader(pipe)) {
+            cluster.signalNode(3, "STOP");
+            var distinctLineCount = CompletableFuture.supplyAsync(() -> output.lines().distinct().count(), task -> Thread.ofPlatform().daemon().start(task));
+            killPausedNode();
+
+            result.get().assertSuccess("Exported 60,000 rows");
+            assertThat(distinctLineCount.get()).isEqualTo(partitionCount * rowsPerPartition);
+        }
+    }
+
+    private Future<CommandResult> startShell(String statement) {
+        return CompletableFuture.supplyAsync(() -> cluster.runCql(statement), task -> Thread.ofPlatform().daemon().start(task));
+    }
+
+    private void killPausedNode() throws InterruptedException {
+        Thread.sleep(PAUSE);
+        cluster.killNodes(3);
+    }
+}
