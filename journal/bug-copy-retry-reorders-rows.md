@@ -6,4 +6,4 @@ Found by a model-run test of the shell that killed a node during an import: abou
 
 **Fix.** Each line gets its timestamp once, from the session's monotonic generator. So the import can also repeat a write after a timeout.
 
-**Test.** `CopyNodeLossTest.retriedLineDoesNotOverwriteALaterOne`.
+**Test.** `NodeLossRetryTest.retriedLineDoesNotOverwriteALaterOne`.

@@ -8,4 +8,4 @@ Found by a model-run test of the shell: the export ended with "Unexpected error 
 
 **Cost.** A `COPY` without enough replicas fails 3 s later.
 
-**Test.** `CopyNodeLossTest.exportContinuesOnOtherNodes`.
+**Test.** `NodeLossRetryTest.exportContinuesOnOtherNodes`.

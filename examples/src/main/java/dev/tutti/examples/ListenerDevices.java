@@ -142,9 +142,18 @@ public final class ListenerDevices {
                 likedTracks, resume.getInt("position_seconds") + " s from the " + resume.getString("device"), playlist);
     }
 
-    /** Binds {@code values} and then the user's id. The driver caches prepared statements. */
+    /**
+     * Binds {@code values} and then the user's id. The driver caches prepared statements.
+     *
+     * <p>A retry is safe only with the timestamp of the first attempt. The driver would draw a new one, with which a
+     * like could undo a later unlike. A statement's own USING TIMESTAMP takes precedence.
+     */
     private ResultSet execute(String query, Object... values) {
         Object[] allValues = Stream.concat(Stream.of(values), Stream.of(userId)).toArray();
-        return session.execute(session.prepare(query).bind(allValues).setConsistencyLevel(ConsistencyLevel.QUORUM));
+        return session.execute(session.prepare(query)
+                .bind(allValues)
+                .setConsistencyLevel(ConsistencyLevel.QUORUM)
+                .setQueryTimestamp(session.getContext().getTimestampGenerator().next())
+                .setIdempotent(true));
     }
 }

@@ -25,8 +25,25 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CsvRoundTripTest {
     private static final int ROW_COUNT = 100;
     private static final List<String> SCALAR_TYPES = List.of(
-            "ascii", "bigint", "blob", "boolean", "date", "decimal", "double", "duration", "float", "inet", "int",
-            "smallint", "text", "time", "timestamp", "timeuuid", "tinyint", "uuid", "varint");
+            "ascii",
+            "bigint",
+            "blob",
+            "boolean",
+            "date",
+            "decimal",
+            "double",
+            "duration",
+            "float",
+            "inet",
+            "int",
+            "smallint",
+            "text",
+            "time",
+            "timestamp",
+            "timeuuid",
+            "tinyint",
+            "uuid",
+            "varint");
 
     /** The options of the export, and those that the import adds. */
     private static final List<List<String>> OPTIONS = List.of(
@@ -85,8 +102,14 @@ class CsvRoundTripTest {
 
         Collections.shuffle(names, random);
         List<String> options = OPTIONS.get((int) (seed % OPTIONS.size()));
-        cluster.runCql("COPY test.source%1$d (%2$s) TO '%3$s' WITH %4$s; COPY test.target%1$d (%2$s) FROM '%3$s' WITH %4$s%5$s"
-                        .formatted(seed, String.join(", ", names), directory.resolve("rows.csv"), options.get(0), options.get(1)))
+        cluster.runCql(
+                        "COPY test.source%1$d (%2$s) TO '%3$s' WITH %4$s; COPY test.target%1$d (%2$s) FROM '%3$s' WITH %4$s%5$s"
+                                .formatted(
+                                        seed,
+                                        String.join(", ", names),
+                                        directory.resolve("rows.csv"),
+                                        options.get(0),
+                                        options.get(1)))
                 .assertSuccess();
 
         assertThat(readCells("target" + seed)).as(definition).isNotEmpty().isEqualTo(readCells("source" + seed));
@@ -98,7 +121,8 @@ class CsvRoundTripTest {
             case 0 -> "frozen<list<" + generateType(random, depth, isOrdered) + ">>";
             case 1 -> "frozen<set<" + generateType(random, depth, true) + ">>";
             case 2 ->
-                "frozen<map<" + generateType(random, depth, true) + ", " + generateType(random, depth, isOrdered) + ">>";
+                "frozen<map<" + generateType(random, depth, true) + ", " + generateType(random, depth, isOrdered)
+                        + ">>";
             case 3 ->
                 "frozen<tuple<" + generateType(random, depth, isOrdered) + ", " + generateType(random, depth, isOrdered)
                         + ">>";

@@ -25,8 +25,36 @@ import java.util.stream.Stream;
 /** Generates serialized values that the server accepts, with a bias to those that a driver's codecs cannot represent. */
 final class RandomValues {
     private static final List<String> ASCII_FRAGMENTS = List.of(
-            "a", " ", "'", "\"", "\\", "\\n", ",", ";", ":", "\n", "\r", "\r\n", "\t", "\0", "=", "+", "-", "@", "'+",
-            "null", "NULL", "{", "}", "[", "]", "(", ")", "0x", "blobAsText(0x61)", "NULL/*absent*/");
+            "a",
+            " ",
+            "'",
+            "\"",
+            "\\",
+            "\\n",
+            ",",
+            ";",
+            ":",
+            "\n",
+            "\r",
+            "\r\n",
+            "\t",
+            "\0",
+            "=",
+            "+",
+            "-",
+            "@",
+            "'+",
+            "null",
+            "NULL",
+            "{",
+            "}",
+            "[",
+            "]",
+            "(",
+            ")",
+            "0x",
+            "blobAsText(0x61)",
+            "NULL/*absent*/");
     private static final List<String> TEXT_FRAGMENTS = Stream.concat(
                     ASCII_FRAGMENTS.stream(), Stream.of("é", "🎷", "\uFEFF", "\uFFFD", "\uFFFE", "\u0085", "\u2028"))
             .toList();
@@ -121,15 +149,14 @@ final class RandomValues {
 
     private byte[] generateDuration() {
         int sign = random.nextBoolean() ? 1 : -1;
-        CqlDuration duration =
-                switch (random.nextInt(4)) {
-                    case 0 -> CqlDuration.newInstance(0, 0, 0);
-                    case 1 -> CqlDuration.newInstance(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
-                    case 2 -> CqlDuration.newInstance(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
-                    default ->
-                        CqlDuration.newInstance(
-                                sign * random.nextInt(30), sign * random.nextInt(30), sign * random.nextLong(1L << 45));
-                };
+        CqlDuration duration = switch (random.nextInt(4)) {
+            case 0 -> CqlDuration.newInstance(0, 0, 0);
+            case 1 -> CqlDuration.newInstance(Integer.MIN_VALUE, Integer.MIN_VALUE, Long.MIN_VALUE);
+            case 2 -> CqlDuration.newInstance(Integer.MAX_VALUE, Integer.MAX_VALUE, Long.MAX_VALUE);
+            default ->
+                CqlDuration.newInstance(
+                        sign * random.nextInt(30), sign * random.nextInt(30), sign * random.nextLong(1L << 45));
+        };
         return Bytes.getArray(TypeCodecs.DURATION.encode(duration, ProtocolVersion.V4));
     }
 }

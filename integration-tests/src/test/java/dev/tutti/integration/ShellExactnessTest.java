@@ -74,7 +74,8 @@ class ShellExactnessTest {
         createTable("id int PRIMARY KEY, cover blob");
 
         importFile("id,cover\n1,0x00\n2,0xcafe\n", "WITH DIALECT = 'dsbulk'").assertSuccess();
-        importFile("id,cover\n3,0x00\n4,yv4=\n5,\"\"\n", "WITH DIALECT = 'dsbulk'").assertSuccess();
+        importFile("id,cover\n3,0x00\n4,yv4=\n5,\"\"\n", "WITH DIALECT = 'dsbulk'")
+                .assertSuccess();
         importFile("id,cover\n6,0x01\n", "WITH DIALECT = 'dsbulk'").assertFailure("dsbulk_hex", "dsbulk_base64");
         importFile("id,cover\n7,0x02\n", "WITH DIALECT = 'dsbulk_hex'").assertSuccess();
 

@@ -187,7 +187,8 @@ final class CompositeText {
             if (tryMatch(ABSENT_FIELD_PATTERN) != null) {
                 storedIndexes.clear(index);
             } else {
-                fields.set(index, readValue(type.getTuple().componentTypes().get(index), dialect.hasEmptyZeroDuration()));
+                fields.set(
+                        index, readValue(type.getTuple().componentTypes().get(index), dialect.hasEmptyZeroDuration()));
             }
         });
         return ColumnTypes.joinComponents(fields.subList(0, storedIndexes.length()));

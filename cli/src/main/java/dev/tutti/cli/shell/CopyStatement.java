@@ -88,8 +88,18 @@ record CopyStatement(
     }
 
     CopyStatement withLayout(List<ColumnMetadata> fileColumns, Optional<CsvDialect> fileDialect) {
-        return new CopyStatement(table, fileColumns, hasColumnList, isImport, file, delimiter, hasHeader,
-                skippedLineCount, encoding, escapesFormulas, fileDialect);
+        return new CopyStatement(
+                table,
+                fileColumns,
+                hasColumnList,
+                isImport,
+                file,
+                delimiter,
+                hasHeader,
+                skippedLineCount,
+                encoding,
+                escapesFormulas,
+                fileDialect);
     }
 
     private static String parseDelimiter(String option) {

@@ -41,7 +41,8 @@ final class CsvRowReader {
         this.dialect = dialect;
         this.dsbulkValues = new DsbulkValues(dialect);
         this.copy = copy;
-        var text = new BufferedReader(new InputStreamReader(input, copy.encoding().newDecoder()));
+        var text =
+                new BufferedReader(new InputStreamReader(input, copy.encoding().newDecoder()));
         text.mark(1);
         if (text.read() != ByteOrderMark.UTF_BOM) {
             text.reset();
@@ -52,7 +53,9 @@ final class CsvRowReader {
         String delimiter = copy.hasHeader() ? inferDelimiter(text) : ",";
         records = CsvRecords.openRecords(text, copy.delimiter().orElse(delimiter), dialect);
         columns = copy.hasHeader() ? readHeader() : copy.columns();
-        types = columns.stream().map(column -> ColumnTypes.convertType(column.getType())).toList();
+        types = columns.stream()
+                .map(column -> ColumnTypes.convertType(column.getType()))
+                .toList();
         primaryKey = copy.table().getPrimaryKey();
         for (ColumnMetadata keyColumn : copy.table().getPartitionKey()) {
             if (!columns.contains(keyColumn)) {

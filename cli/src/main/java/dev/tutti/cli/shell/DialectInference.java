@@ -113,7 +113,8 @@ final class DialectInference {
         if (copy.escapesFormulas().orElseGet(() -> isMarkedExport(copy, prefix))) {
             return List.of(TUTTI);
         }
-        // Neither cqlsh nor DSBulk quotes a column name. An export that another program saved again may have any quoting.
+        // Neither cqlsh nor DSBulk quotes a column name. An export that another program saved again may have any
+        // quoting.
         boolean hasQuotedHeader = copy.hasHeader() && prefix.startsWith("\"");
         return Stream.of(RFC4180, TUTTI, CQLSH, CQLSH_LEGACY, DSBULK)
                 .filter(dialect -> dialect != TUTTI || copy.escapesFormulas().isEmpty())

@@ -37,7 +37,8 @@ final class ExportFile {
         Path target = resolveLinks(file);
         Path descriptors = PROCESS_DIRECTORY.resolve("self/fd");
         if (target.startsWith(PROCESS_DIRECTORY) && Files.isSameFile(getDirectory(target), descriptors)) {
-            // A second descriptor of a redirected stream would have its own offset, and the two would overwrite each other.
+            // A second descriptor of a redirected stream would have its own offset, and the two would overwrite each
+            // other.
             if (target.endsWith("1")) {
                 return content.writeRows(new FileOutputStream(FileDescriptor.out));
             } else if (target.endsWith("2")) {

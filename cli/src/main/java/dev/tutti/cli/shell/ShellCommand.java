@@ -93,7 +93,8 @@ public final class ShellCommand extends Subcommand {
         }
         var bytes = ByteBuffer.wrap(file == null ? System.in.readAllBytes() : Files.readAllBytes(file));
         try {
-            return Script.parse(StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replaceFirst("^\uFEFF", ""));
+            return Script.parse(
+                    StandardCharsets.UTF_8.newDecoder().decode(bytes).toString().replaceFirst("^\uFEFF", ""));
         } catch (CharacterCodingException e) {
             throw new CommandException((file == null ? "standard input" : file) + " is not UTF-8 text", e);
         }

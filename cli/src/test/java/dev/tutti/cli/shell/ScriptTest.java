@@ -40,7 +40,8 @@ class ScriptTest {
     @ParameterizedTest
     @ValueSource(strings = {"\n", "\r\n", "\r"})
     void endsCommentsAndCountsLinesAtEveryLineEnd(String lineEnd) {
-        assertThat(Script.parse("-- a\nUSE b; // c\n\nUSE d;\n".replace("\n", lineEnd)).statements())
+        assertThat(Script.parse("-- a\nUSE b; // c\n\nUSE d;\n".replace("\n", lineEnd))
+                        .statements())
                 .containsExactly(new Statement("USE b", 2), new Statement("USE d", 4));
     }
 

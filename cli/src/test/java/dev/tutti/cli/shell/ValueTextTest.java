@@ -159,7 +159,8 @@ class ValueTextTest {
     private static void assertRewritten(DataType type, String text, String expected) {
         byte[] value = parseValue(type, text);
 
-        assertThat(ValueText.formatValue(ColumnTypes.convertType(type), value, true)).isEqualTo(expected);
+        assertThat(ValueText.formatValue(ColumnTypes.convertType(type), value, true))
+                .isEqualTo(expected);
         assertThat(parseValue(type, expected)).isEqualTo(value);
     }
 

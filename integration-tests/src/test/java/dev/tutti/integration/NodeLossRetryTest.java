@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.time.TimestampGenerator;
 import java.io.BufferedReader;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -19,9 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A named pipe holds each COPY until a node is paused, so that the node dies with requests in flight. */
+/** A node is paused before it dies, so that requests are in flight there. A named pipe holds each COPY until then. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-class CopyNodeLossTest {
+class NodeLossRetryTest {
     /** Lets requests reach the paused node. If none has, the test passes without showing anything. */
     private static final Duration PAUSE = Duration.ofSeconds(3);
 
@@ -31,7 +34,7 @@ class CopyNodeLossTest {
 
     @BeforeEach
     void startCluster(@TempDir Path directory) throws Exception {
-        cluster = TestCluster.start("copy-node-loss", 3);
+        cluster = TestCluster.start("node-loss-retry", 3);
         session = cluster.connect(1);
         session.execute("CREATE KEYSPACE test WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}");
         session.execute("CREATE TABLE test.events (id int, position int, state text, PRIMARY KEY (id, position))");
@@ -52,7 +55,9 @@ class CopyNodeLossTest {
         try (Writer input = Files.newBufferedWriter(pipe)) {
             input.append("id,position,state\n-1,0,later\n").flush();
             TestCluster.awaitCondition("the import has prepared its statement")
-                    .until(() -> session.execute("SELECT * FROM test.events WHERE id = -1").one() != null);
+                    .until(() -> session.execute("SELECT * FROM test.events WHERE id = -1")
+                                    .one()
+                            != null);
             cluster.signalNode(3, "STOP");
             for (int id = 0; id < keyCount; id++) {
                 input.write(id + ",0,earlier\n" + id + ",0,later\n");
@@ -61,7 +66,9 @@ class CopyNodeLossTest {
         killPausedNode();
 
         result.get().assertSuccess("Imported 121 rows");
-        assertThat(session.execute(SimpleStatement.newInstance("SELECT state FROM test.events").setIdempotent(true)).all())
+        assertThat(session.execute(SimpleStatement.newInstance("SELECT state FROM test.events")
+                                .setIdempotent(true))
+                        .all())
                 .extracting(row -> row.getString(0))
                 .hasSize(keyCount + 1)
                 .containsOnly("later");
@@ -71,23 +78,59 @@ class CopyNodeLossTest {
     void exportContinuesOnOtherNodes() throws Exception {
         int partitionCount = 60;
         int rowsPerPartition = 1_000;
-        String positions = IntStream.range(0, rowsPerPartition).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        String positions =
+                IntStream.range(0, rowsPerPartition).mapToObj(Integer::toString).collect(Collectors.joining(","));
         for (int id = 0; id < partitionCount; id++) {
-            session.execute("UPDATE test.events SET state = 'played' WHERE id = " + id + " AND position IN (" + positions + ")");
+            session.execute("UPDATE test.events SET state = 'played' WHERE id = " + id + " AND position IN ("
+                    + positions + ")");
         }
         Future<CommandResult> result = startShell("COPY test.events TO '" + pipe + "' WITH HEADER = false");
         try (BufferedReader output = Files.newBufferedReader(pipe)) {
             cluster.signalNode(3, "STOP");
-            var distinctLineCount = CompletableFuture.supplyAsync(() -> output.lines().distinct().count(), task -> Thread.ofPlatform().daemon().start(task));
+            var distinctLineCount = CompletableFuture.supplyAsync(
+                    () -> output.lines().distinct().count(),
+                    task -> Thread.ofPlatform().daemon().start(task));
             killPausedNode();
 
             result.get().assertSuccess("Exported 60,000 rows");
-            assertThat(distinctLineCount.get()).isEqualTo(partitionCount * rowsPerPartition);
+            assertThat(distinctLineCount.get()).isEqualTo((long) partitionCount * rowsPerPartition);
         }
     }
 
+    /** Follows the advice on retries in docs/data-modelling.md. */
+    @Test
+    void retriedWriteWithItsOwnTimestampDoesNotUndoALaterDelete() throws Exception {
+        Node liveNode = session.getMetadata().getNodes().values().stream()
+                .filter(node -> "rack1".equals(node.getRack()))
+                .findFirst()
+                .orElseThrow();
+        TimestampGenerator clock = session.getContext().getTimestampGenerator();
+        cluster.signalNode(3, "STOP");
+        var inserts = new ArrayList<CompletableFuture<?>>();
+        for (int id = 0; id < 30; id++) {
+            inserts.add(session.executeAsync(SimpleStatement.newInstance(
+                                    "INSERT INTO test.events (id, position) VALUES (?, 0) USING TIMESTAMP ?",
+                                    id,
+                                    clock.next())
+                            .setIdempotent(true))
+                    .toCompletableFuture());
+            session.execute(SimpleStatement.newInstance(
+                            "DELETE FROM test.events USING TIMESTAMP ? WHERE id = ?", clock.next(), id)
+                    .setNode(liveNode));
+        }
+        cluster.killNodes(3);
+        inserts.forEach(CompletableFuture::join);
+
+        assertThat(session.execute(SimpleStatement.newInstance("SELECT * FROM test.events")
+                                .setNode(liveNode))
+                        .all())
+                .isEmpty();
+    }
+
     private Future<CommandResult> startShell(String statement) {
-        return CompletableFuture.supplyAsync(() -> cluster.runCql(statement), task -> Thread.ofPlatform().daemon().start(task));
+        return CompletableFuture.supplyAsync(
+                () -> cluster.runCql(statement),
+                task -> Thread.ofPlatform().daemon().start(task));
     }
 
     private void killPausedNode() throws InterruptedException {
