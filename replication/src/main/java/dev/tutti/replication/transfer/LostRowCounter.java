@@ -1,5 +1,6 @@
 package dev.tutti.replication.transfer;
 
+import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
@@ -10,23 +11,24 @@ import java.util.Set;
 
 /**
  * Counts the rows that an audit receives although the watermark says that the receiver has them. A partition with a
- * later atom on either side may differ by a write in flight, so it does not count. Used by one thread at a time.
+ * later atom on either side may differ by a write in flight, so it does not count. Nor does a row that
+ * compaction may have purged. Used by one thread at a time.
  */
 final class LostRowCounter {
-    private final long watermark;
+    private final TransferScope.Garbage garbage;
     private final AtomCursor atom = new AtomCursor();
     /** Those of the current page. */
     private final Set<PartitionKey> recentPartitions = new HashSet<>();
 
     private long lostRowCount;
 
-    LostRowCounter(long watermark) {
-        this.watermark = watermark;
+    LostRowCounter(TransferScope.Garbage garbage) {
+        this.garbage = garbage;
     }
 
     void visitRow(PartitionKey key, RowCursor row) {
         for (atom.reset(row); atom.next(); ) {
-            if (atom.stamp() > watermark) {
+            if (atom.stamp() > garbage.watermark()) {
                 recentPartitions.add(key);
                 return;
             }
@@ -39,13 +41,23 @@ final class LostRowCounter {
         for (ByteReader input = batch.decompress(); input.hasRemaining(); ) {
             Mutation partition = Mutation.readFrom(input);
             int rowCount = 0;
-            for (row.reset(partition.rows()); row.next(); rowCount++) {
+            for (row.reset(partition.rows()); row.next(); ) {
+                rowCount += mayBePurged(row) ? 0 : 1;
                 visitRow(partition.key(), row);
             }
             lostRowCount += recentPartitions.contains(partition.key()) ? 0 : rowCount;
         }
         recentPartitions.removeIf(
                 key -> page.end() == null || !key.equals(page.end().key()));
+    }
+
+    private boolean mayBePurged(RowCursor row) {
+        for (atom.reset(row); atom.next(); ) {
+            if (PurgeTime.compute(atom) > garbage.maxHorizonMicros()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     long getLostRowCount() {

@@ -49,7 +49,7 @@ public final class TransferReceiver {
         summary = session.firstPage();
         this.scope = scope;
         TransferScope.Garbage garbage = scope.garbage();
-        lostRows = garbage == null ? null : new LostRowCounter(garbage.watermark());
+        lostRows = garbage == null ? null : new LostRowCounter(garbage);
         memory = new TransferMemory(context, purpose, MemoryPool.TRANSFER_TARGET);
         receivedEntryBytes = RECEIVED_COPY_COUNT * session.maxEntryBytes();
         importer = new RowImporter(context, scope, guard, !session.files().isEmpty());

@@ -28,8 +28,9 @@ public record TransferScope(
      * The dead atoms whose stamp, timestamp and expiry are at or below horizonMicros, and dropped columns.
      *
      * @param watermark the lowest watermark of the ranges, from which horizonMicros follows
+     * @param maxHorizonMicros the highest horizon of any of the ranges, under this or an earlier grace period
      */
-    public record Garbage(long watermark, long horizonMicros, List<Integer> droppedColumnIds) {}
+    public record Garbage(long watermark, long horizonMicros, long maxHorizonMicros, List<Integer> droppedColumnIds) {}
 
     public TransferScope withMinStamps(long[] newMinStamps) {
         return new TransferScope(purpose, tableIds, ranges, newMinStamps, partition, garbage);
