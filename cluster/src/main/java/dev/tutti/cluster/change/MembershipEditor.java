@@ -27,6 +27,8 @@ import java.util.function.Predicate;
 
 /** Applies ring changes to a draft's members and fill reports. {@link RingReconciler} derives the placement. */
 final class MembershipEditor {
+    private static final int CANCELLATION_PROTOCOL_VERSION = 4;
+
     private final Draft draft;
 
     MembershipEditor(Draft draft) {
@@ -130,7 +132,8 @@ final class MembershipEditor {
                         candidate.diskId(),
                         draft.epoch,
                         isReplacement,
-                        candidate.protocolVersion()));
+                        candidate.protocolVersion(),
+                        false));
     }
 
     private void requireCurrentProtocol(Candidate candidate) {
@@ -183,11 +186,16 @@ final class MembershipEditor {
     private void cancelMove(NodeInfo node) {
         requireNotRemoving(node);
         require(node.state() != NodeState.NORMAL, INVALID, describe(node) + " is neither joining nor leaving");
+        if (node.isMoveCancelled()) {
+            return;
+        }
         boolean isLeaving = node.state() == NodeState.LEAVING;
         if (!isLeaving) {
             requireEnoughNodesWithout(node);
         }
-        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING));
+        // Members of an earlier version apply the same entries, and must get the same result.
+        boolean isRecorded = NodeInfo.findCommonProtocolVersion(draft.nodes.values()) >= CANCELLATION_PROTOCOL_VERSION;
+        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING, isRecorded));
     }
 
     private void requireEnoughNodesWithout(NodeInfo departing) {

@@ -53,7 +53,7 @@ public sealed interface RingChange extends MetadataChange {
     /** Declares a node dead for good, and rebuilds its ranges from the other replicas. It cannot be cancelled. */
     record RemoveNode(int nodeId) implements RingChange {}
 
-    /** Reverses a decommission, or turns a join into one. */
+    /** Reverses a decommission, or turns a join into one. Repeating it has no effect. */
     record CancelMove(int nodeId) implements RingChange {}
 
     /** Reports completed fill tasks. Entries with an obsolete version are ignored. Send many ranges at once. */

@@ -11,6 +11,7 @@ import java.util.UUID;
  * @param incarnationEpoch the epoch that admitted diskId
  * @param isReplacement whether diskId took over from an earlier disk, and so started empty while owning ranges
  * @param protocolVersion the newest version that the node has offered
+ * @param isMoveCancelled whether state results from a cancellation, which a repeated one must not reverse
  */
 public record NodeInfo(
         int id,
@@ -22,7 +23,8 @@ public record NodeInfo(
         long diskId,
         long incarnationEpoch,
         boolean isReplacement,
-        int protocolVersion) {
+        int protocolVersion,
+        boolean isMoveCancelled) {
 
     public NodeInfo {
         protocolVersion = Math.max(protocolVersion, ProtocolVersions.FIRST_NEGOTIATED);
@@ -43,7 +45,8 @@ public record NodeInfo(
                 diskId,
                 incarnationEpoch,
                 isReplacement,
-                newProtocolVersion);
+                newProtocolVersion,
+                isMoveCancelled);
     }
 
     public NodeInfo withRack(String newRack) {
@@ -57,10 +60,15 @@ public record NodeInfo(
                 diskId,
                 incarnationEpoch,
                 isReplacement,
-                protocolVersion);
+                protocolVersion,
+                isMoveCancelled);
     }
 
     public NodeInfo withState(NodeState newState) {
+        return withState(newState, false);
+    }
+
+    public NodeInfo withState(NodeState newState, boolean isCancellation) {
         return new NodeInfo(
                 id,
                 hostId,
@@ -71,7 +79,8 @@ public record NodeInfo(
                 diskId,
                 incarnationEpoch,
                 isReplacement,
-                protocolVersion);
+                protocolVersion,
+                isCancellation);
     }
 
     /** Returns the lowest version among nodes, or zero if there is none. */

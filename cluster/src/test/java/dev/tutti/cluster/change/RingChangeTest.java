@@ -1,5 +1,6 @@
 package dev.tutti.cluster.change;
 
+import dev.tutti.cluster.metadata.NodeInfo;
 import static dev.tutti.cluster.TestMetadata.apply;
 import static dev.tutti.cluster.TestMetadata.applyWithDownNodes;
 import static dev.tutti.cluster.TestMetadata.completeMoves;
@@ -118,6 +119,22 @@ class RingChangeTest {
             assertThat(cancelled.getNodes()).isEqualTo(stable.getNodes());
             assertThat(cancelled.computeAdvertisedTokens()).isEqualTo(stable.computeAdvertisedTokens());
         }
+    }
+
+    @Test
+    void repeatedCancellationHasNoEffect() {
+        ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
+        int successorId = leaving.getNodes().stream().map(NodeInfo::id).filter(nodeId -> !leaving.getFillTasks(nodeId).isEmpty()).findFirst().orElseThrow();
+        FillTask task = leaving.getFillTasks(successorId).getFirst();
+        var fill = new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version());
+        ClusterMetadata moved = apply(leaving, new RingChange.ReportFilled(successorId, List.of(fill)));
+        ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(1));
+
+        ClusterMetadata repeated = apply(cancelled, new RingChange.CancelMove(1));
+
+        assertThat(repeated.requireNode(1).state()).isEqualTo(NodeState.JOINING);
+        ClusterMetadata leavingAgain = apply(repeated, new RingChange.Decommission(1));
+        assertThat(apply(leavingAgain, new RingChange.CancelMove(1)).requireNode(1).state()).isEqualTo(NodeState.JOINING);
     }
 
     @Test
