@@ -1,5 +1,7 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.admission.RackCheck;
+import dev.tutti.cluster.admission.ForeignClusterCheck;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
@@ -88,7 +90,7 @@ public final class ClusterMember implements ClusterService {
         fetcher = new EpochFetcher(context);
         broadcaster = new EpochBroadcaster(context, fetcher, board::isAlive);
         lease = new MetadataLease(context, fetcher);
-        gossiper = new Gossiper(context, fetcher, board, clockMonitor, clock, this::handleForeignCluster);
+        gossiper = new Gossiper(context, fetcher, board, clockMonitor, clock, new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally));
         proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted, clock);
         acceptor = new Acceptor(
                 context,
@@ -147,7 +149,7 @@ public final class ClusterMember implements ClusterService {
         return new Bootstrap(controlLoop, rpc, fileSystem, directory, settings, shardCount)
                 .run()
                 .thenCompose(bootstrap -> new ClusterMember(controlLoop, rpc, settings, bootstrap, marker)
-                        .startMember(relocationListener));
+                        .startMember(settings, relocationListener));
     }
 
     /** Lets the acceptor vote as the last process did, since the marker proves that the disk has lost nothing. */
@@ -165,8 +167,10 @@ public final class ClusterMember implements ClusterService {
         removals.setHeldRangeSource(source);
     }
 
-    private CompletableFuture<ClusterMember> startMember(Consumer<ClusterMember> relocationListener) {
-        return relocator.requireNoRunningCopy().thenCompose(_ -> startProtocols(relocationListener));
+    private CompletableFuture<ClusterMember> startMember(ClusterSettings settings, Consumer<ClusterMember> relocationListener) {
+        return RackCheck.requireRack(context, fetcher, localNode, settings)
+                .thenCompose(_ -> relocator.requireNoRunningCopy())
+                .thenCompose(_ -> startProtocols(relocationListener));
     }
 
     private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
@@ -228,18 +232,6 @@ public final class ClusterMember implements ClusterService {
         List<MetadataChange> requests =
                 List.of(new RingChange.Decommission(localNode.id()), new RingChange.CancelMove(localNode.id()));
         return localNode.state() == NodeState.LEAVING || context.log().hasRecentChange(requests::contains);
-    }
-
-    /** A first seed that lost its disk and listed no live peer has founded a second, younger cluster. */
-    private void handleForeignCluster(String senderAddress, long foreignFoundingMicros) {
-        ClusterMetadata metadata = getMetadata();
-        boolean isYounger = metadata.getIdentity().foundingMicros() > foreignFoundingMicros;
-        if (localNode.incarnationEpoch() == 1
-                && (isYounger || metadata.getNodes().size() == 1)) {
-            termination.completeExceptionally(new MembershipException("this node founded a new cluster, but "
-                    + senderAddress + " belongs to an existing one with a member at this address; empty the data "
-                    + "directory and start with --replace and --seeds " + senderAddress));
-        }
     }
 
     @Override

@@ -164,6 +164,35 @@ class MembershipTest {
     }
 
     @Test
+    void keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne() {
+        TestCluster cluster = TestCluster.start(2);
+        Node leftover = cluster.get(1);
+        leftover.machine.losePower();
+        Node founder = wipe(cluster.get(0)).start(List.of(), null);
+        cluster.addNode("rack1").start(List.of(founder.getAddress()), null).getService();
+
+        leftover.start();
+        cluster.runForSeconds(10);
+
+        assertThat(founder.getService().getTermination()).isNotDone();
+    }
+
+    @Test
+    void startsWithRackThatWasSetWhileNodeWasDown() {
+        TestCluster cluster = TestCluster.start(4);
+        Node moved = cluster.get(3);
+        int nodeId = moved.getId();
+        moved.machine.losePower();
+        moved.rack = "rack9";
+        assertThat(cluster.waitForFailure(moved.start().startup)).hasMessageContaining("set-rack");
+        moved.machine.losePower();
+
+        cluster.get(0).propose(new RingChange.SetRack(nodeId, moved.rack));
+
+        assertThat(moved.start().getMetadata().requireNode(nodeId).rack()).isEqualTo("rack9");
+    }
+
+    @Test
     void completesDecommissionWithoutItsProposer() {
         TestCluster cluster = TestCluster.start(5);
         Node leaver = cluster.get(3);

@@ -36,7 +36,7 @@ final class TestCluster {
 
     final class Node {
         final SimulatedMachine machine;
-        final String rack;
+        String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();

@@ -134,17 +134,17 @@ public final class Bootstrap {
     }
 
     private NodeInfo requireMember(ClusterMetadata metadata, Candidate actual) {
-        NodeInfo node = metadata.getNodeByDiskId(actual.diskId());
+        NodeInfo node = requireDisk(metadata, actual.diskId());
+        requireUnchanged("clusterName", metadata.getIdentity().name(), settings.clusterName());
+        requireProtocolVersion(metadata, actual);
+        return node;
+    }
+
+    static NodeInfo requireDisk(ClusterMetadata metadata, long diskId) {
+        NodeInfo node = metadata.getNodeByDiskId(diskId);
         if (node == null || node.state() == NodeState.REMOVING) {
             throw createExclusion(metadata);
         }
-        requireUnchanged("clusterName", metadata.getIdentity().name(), settings.clusterName());
-        if (!node.rack().equals(actual.rack())) {
-            throw new MembershipException("the data directory belongs to a node with rack=" + node.rack()
-                    + ", but the node was started with rack=" + actual.rack()
-                    + "; start it with the former, and change that with `tutti set-rack`");
-        }
-        requireProtocolVersion(metadata, actual);
         return node;
     }
 

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.gossip;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.log.MemberContext;
@@ -14,6 +15,7 @@ final class GossipProtocol {
      */
     record Ping(
             UUID clusterId,
+            @Nullable String clusterName,
             long foundingMicros,
             int targetId,
             long epoch,

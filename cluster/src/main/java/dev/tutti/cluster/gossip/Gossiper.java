@@ -27,8 +27,12 @@ public final class Gossiper {
     private static final int MAX_LOCAL_HEALTH_PENALTY = 3;
 
     public interface ForeignClusterListener {
-        /** A member of another cluster counts this node's address as one of its own. */
-        void handleForeignCluster(String senderAddress, long foundingMicros);
+        /**
+         * A member of another cluster counts this node's address as one of its own.
+         *
+         * @param clusterName null if the sender omits it
+         */
+        void handleForeignCluster(String senderAddress, @Nullable String clusterName, long foundingMicros);
     }
 
     private final MemberContext context;

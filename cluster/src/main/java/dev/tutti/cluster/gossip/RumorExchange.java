@@ -97,6 +97,7 @@ final class RumorExchange {
         long foundingMicros = metadata.getIdentity().foundingMicros();
         var ping = new Ping(
                 context.getClusterId(),
+                metadata.getIdentity().name(),
                 foundingMicros,
                 nodeId,
                 metadata.getEpoch(),
@@ -117,7 +118,7 @@ final class RumorExchange {
 
     private CompletableFuture<Ack> handlePing(Endpoint sender, Ping ping) {
         if (!context.getClusterId().equals(ping.clusterId())) {
-            foreignClusterListener.handleForeignCluster(sender.address(), ping.foundingMicros());
+            foreignClusterListener.handleForeignCluster(sender.address(), ping.clusterName(), ping.foundingMicros());
             return MemberContext.refuse("the node belongs to clusterId=" + context.getClusterId());
         }
         if (ping.targetId() != context.localNodeId()) {

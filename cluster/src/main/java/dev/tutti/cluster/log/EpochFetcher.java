@@ -54,7 +54,7 @@ public final class EpochFetcher {
     }
 
     /** Adopts whatever a peer has, by a fetch that starts now. Fails with {@link RpcException}. */
-    CompletableFuture<Void> fetchLatest(String sourceAddress) {
+    public CompletableFuture<Void> fetchLatest(String sourceAddress) {
         return fetch(sourceAddress, false);
     }
 
