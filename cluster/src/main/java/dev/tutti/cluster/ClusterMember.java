@@ -1,11 +1,11 @@
 package dev.tutti.cluster;
 
-import dev.tutti.cluster.admission.RackCheck;
-import dev.tutti.cluster.admission.ForeignClusterCheck;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
 import dev.tutti.cluster.admission.DepartureCompleter;
+import dev.tutti.cluster.admission.ForeignClusterCheck;
+import dev.tutti.cluster.admission.RackCheck;
 import dev.tutti.cluster.admission.Relocator;
 import dev.tutti.cluster.admission.RemovalGuard;
 import dev.tutti.cluster.change.MetadataChange;
@@ -90,7 +90,13 @@ public final class ClusterMember implements ClusterService {
         fetcher = new EpochFetcher(context);
         broadcaster = new EpochBroadcaster(context, fetcher, board::isAlive);
         lease = new MetadataLease(context, fetcher);
-        gossiper = new Gossiper(context, fetcher, board, clockMonitor, clock, new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally));
+        gossiper = new Gossiper(
+                context,
+                fetcher,
+                board,
+                clockMonitor,
+                clock,
+                new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally));
         proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted, clock);
         acceptor = new Acceptor(
                 context,
@@ -167,7 +173,8 @@ public final class ClusterMember implements ClusterService {
         removals.setHeldRangeSource(source);
     }
 
-    private CompletableFuture<ClusterMember> startMember(ClusterSettings settings, Consumer<ClusterMember> relocationListener) {
+    private CompletableFuture<ClusterMember> startMember(
+            ClusterSettings settings, Consumer<ClusterMember> relocationListener) {
         return RackCheck.requireRack(context, fetcher, localNode, settings)
                 .thenCompose(_ -> relocator.requireNoRunningCopy())
                 .thenCompose(_ -> startProtocols(relocationListener));

@@ -27,7 +27,10 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
     private final Set<String> reportedAddresses = new HashSet<>();
 
     public ForeignClusterCheck(
-            MemberContext context, List<String> seeds, StartKind startKind, Consumer<MembershipException> stopListener) {
+            MemberContext context,
+            List<String> seeds,
+            StartKind startKind,
+            Consumer<MembershipException> stopListener) {
         this.context = context;
         this.seeds = seeds;
         this.startKind = startKind;
@@ -42,7 +45,8 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
         if (isYounger && isSoleFounder() && (clusterName == null || clusterName.equals(identity.name()))) {
             stopListener.accept(new MembershipException("this node founded a new cluster, but " + senderAddress
                     + " belongs to an existing one with a member at this address; empty the data directory and start"
-                    + " with --replace and --seeds " + senderAddress + ", or stop that node if its cluster is obsolete"));
+                    + " with --replace and --seeds " + senderAddress
+                    + ", or stop that node if its cluster is obsolete"));
         } else if (reportedAddresses.add(senderAddress)) {
             LOGGER.warn(
                     "Refusing {}, which belongs to another cluster (clusterName={}) with a member at this address",

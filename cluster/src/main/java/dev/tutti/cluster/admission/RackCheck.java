@@ -26,7 +26,8 @@ public final class RackCheck {
             return CompletableFuture.completedFuture(null);
         }
         ClusterMetadata metadata = context.getMetadata();
-        Stream<String> acceptors = metadata.getAcceptorIds().stream().map(nodeId -> metadata.requireNode(nodeId).address());
+        Stream<String> acceptors = metadata.getAcceptorIds().stream()
+                .map(nodeId -> metadata.requireNode(nodeId).address());
         return Futures.collect(Stream.concat(settings.seeds().stream(), acceptors)
                         .distinct()
                         .map(address -> fetcher.fetchLatest(address).handle((_, failure) -> failure == null))

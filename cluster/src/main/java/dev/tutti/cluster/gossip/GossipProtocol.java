@@ -1,11 +1,11 @@
 package dev.tutti.cluster.gossip;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of the failure detector. Rumors are packed as by {@link Rumor#pack}. */
 final class GossipProtocol {

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.change;
 
-import dev.tutti.cluster.metadata.NodeInfo;
 import static dev.tutti.cluster.TestMetadata.apply;
 import static dev.tutti.cluster.TestMetadata.applyWithDownNodes;
 import static dev.tutti.cluster.TestMetadata.completeMoves;
@@ -17,6 +16,7 @@ import dev.tutti.cluster.TestMetadata;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.FillTask;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.bytes.Cbor;
@@ -124,7 +124,11 @@ class RingChangeTest {
     @Test
     void repeatedCancellationHasNoEffect() {
         ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
-        int successorId = leaving.getNodes().stream().map(NodeInfo::id).filter(nodeId -> !leaving.getFillTasks(nodeId).isEmpty()).findFirst().orElseThrow();
+        int successorId = leaving.getNodes().stream()
+                .map(NodeInfo::id)
+                .filter(nodeId -> !leaving.getFillTasks(nodeId).isEmpty())
+                .findFirst()
+                .orElseThrow();
         FillTask task = leaving.getFillTasks(successorId).getFirst();
         var fill = new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version());
         ClusterMetadata moved = apply(leaving, new RingChange.ReportFilled(successorId, List.of(fill)));
@@ -134,7 +138,10 @@ class RingChangeTest {
 
         assertThat(repeated.requireNode(1).state()).isEqualTo(NodeState.JOINING);
         ClusterMetadata leavingAgain = apply(repeated, new RingChange.Decommission(1));
-        assertThat(apply(leavingAgain, new RingChange.CancelMove(1)).requireNode(1).state()).isEqualTo(NodeState.JOINING);
+        assertThat(apply(leavingAgain, new RingChange.CancelMove(1))
+                        .requireNode(1)
+                        .state())
+                .isEqualTo(NodeState.JOINING);
     }
 
     @Test

@@ -1,10 +1,10 @@
 package dev.tutti.replication.transfer;
 
-import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import java.util.HashSet;
 import java.util.Set;

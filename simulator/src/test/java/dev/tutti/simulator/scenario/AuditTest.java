@@ -21,7 +21,8 @@ class AuditTest {
 
         scenario.simulation.await(purged.call(node -> node.repair(true)));
 
-        ConvergenceStatus.Counters counters = purged.getDataNode().getShard(0).convergence().getStatus().counters();
+        ConvergenceStatus.Counters counters =
+                purged.getDataNode().getShard(0).convergence().getStatus().counters();
         assertThat(counters.receivedRowCount()).isOne();
         assertThat(counters.auditRepairedRowCount()).isZero();
     }

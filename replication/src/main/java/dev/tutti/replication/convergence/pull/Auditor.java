@@ -131,7 +131,9 @@ public final class Auditor {
                 .toArray();
         long minWatermark = Arrays.stream(watermarks).min().orElseThrow();
         long horizon = definition.gracePolicy().getPurgeHorizonMicros(minWatermark);
-        long maxHorizon = definition.gracePolicy().getRefusalHorizonMicros(Arrays.stream(watermarks).max().orElseThrow());
+        long maxHorizon = definition
+                .gracePolicy()
+                .getRefusalHorizonMicros(Arrays.stream(watermarks).max().orElseThrow());
         var garbage = new TransferScope.Garbage(minWatermark, horizon, maxHorizon, definition.droppedColumnIds());
         Pull pull = pullFactory.createAuditPull(links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
