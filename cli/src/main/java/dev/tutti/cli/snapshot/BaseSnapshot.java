@@ -1,5 +1,6 @@
 package dev.tutti.cli.snapshot;
 
+import dev.tutti.cli.support.CommandException;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.server.api.AdminException;
 import java.io.IOException;
@@ -43,12 +44,12 @@ record BaseSnapshot(SnapshotDirectory directory) {
                             && Manifest.readFormatVersion(sibling.getManifest()) == Manifest.FORMAT_VERSION
                     ? Optional.of(Manifest.read(sibling.getManifest()))
                     : Optional.empty();
-        } catch (IOException | AdminException _) {
+        } catch (IOException | AdminException | CommandException _) {
             return Optional.empty();
         }
     }
 
-    /** Links those of fileNames that this snapshot has into target. The nodes copy what cannot be linked. */
+    /** Links those of fileNames that this snapshot has into target. The nodes verify them, and copy what is damaged or missing. */
     void linkFiles(List<String> fileNames, SnapshotDirectory target) {
         for (String name : fileNames) {
             try {

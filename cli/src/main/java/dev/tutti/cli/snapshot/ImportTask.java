@@ -6,7 +6,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PageImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
-import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.server.api.AdminEndpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,8 +21,7 @@ sealed interface ImportTask {
         <Q extends Record, R> R call(AdminEndpoint<Q, R> endpoint, Q request);
     }
 
-    /** Returns the table under its name in the target cluster. */
-    Table table();
+    RestoreTarget target();
 
     /** Returns a range below which this task writes nothing. */
     int firstRange();
@@ -31,15 +30,15 @@ sealed interface ImportTask {
     boolean isRestored(int restoredRangeCount);
 
     /** Returns the number of rows. */
-    long run(String snapshotId, SnapshotDirectory directory, Caller caller);
+    long run(SnapshotDirectory directory, Caller caller);
 
     /** Some ranges of a part. */
-    record OfPart(Table table, int firstRange, String partName, BitSet ranges) implements ImportTask {
+    record OfPart(RestoreTarget target, int firstRange, String partName, BitSet ranges) implements ImportTask {
         /** Bounds what a repeated restore does again, unless one range is larger. */
         private static final long TARGET_BYTES = 256 << 20;
 
         /** Returns the tasks in ascending order of range, and about minCount of them or more. */
-        static List<ImportTask> list(Manifest manifest, String sourceKeyspace, Table table, int minCount) {
+        static List<ImportTask> list(Manifest manifest, String sourceKeyspace, RestoreTarget target, int minCount) {
             int rangeCount = manifest.source().rangeCount();
             long taskCount = Math.max(minCount, manifest.getSizeBytes() / TARGET_BYTES);
             var tasks = new ArrayList<ImportTask>();
@@ -52,7 +51,7 @@ sealed interface ImportTask {
                     var selected = new BitSet();
                     Arrays.stream(ranges, start, Math.min(ranges.length, start + rangesPerTask))
                             .forEach(selected::set);
-                    tasks.add(new OfPart(table, ranges[start], part.name(), selected));
+                    tasks.add(new OfPart(target, ranges[start], part.name(), selected));
                 }
             }
             tasks.sort(Comparator.comparingInt(ImportTask::firstRange));
@@ -65,19 +64,14 @@ sealed interface ImportTask {
         }
 
         @Override
-        public long run(String snapshotId, SnapshotDirectory directory, Caller caller) {
+        public long run(SnapshotDirectory directory, Caller caller) {
             long rowCount = 0;
             byte[] afterKey = null;
             do {
                 ImportProgress step = caller.call(
                         AdminEndpoint.IMPORT_PART,
                         new PartImportRequest(
-                                snapshotId,
-                                directory.root().toString(),
-                                partName,
-                                table,
-                                ranges.toByteArray(),
-                                afterKey));
+                                target, directory.root().toString(), partName, ranges.toByteArray(), afterKey));
                 rowCount += step.rowCount();
                 afterKey = step.lastKey();
             } while (afterKey != null);
@@ -86,7 +80,7 @@ sealed interface ImportTask {
     }
 
     /** A file of format version 1, which the command reads, so the nodes need not have it mounted. */
-    record OfPages(Table table, PageManifest.DataFile file) implements ImportTask {
+    record OfPages(RestoreTarget target, PageManifest.DataFile file) implements ImportTask {
         @Override
         public int firstRange() {
             return 0;
@@ -98,10 +92,10 @@ sealed interface ImportTask {
         }
 
         @Override
-        public long run(String snapshotId, SnapshotDirectory directory, Caller caller) {
+        public long run(SnapshotDirectory directory, Caller caller) {
             PageFile.readPages(directory.root().resolve(file.name()), file.pageCount(), page -> {
                 if (page.length > 0) {
-                    caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(snapshotId, table, page));
+                    caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(target, page));
                 }
             });
             return file.rowCount();

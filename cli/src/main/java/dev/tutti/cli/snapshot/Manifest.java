@@ -1,5 +1,6 @@
 package dev.tutti.cli.snapshot;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
@@ -7,6 +8,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
+import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.AdminJson;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -17,20 +19,30 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 
 /**
  * The description of a snapshot. It gets its final name last, so a directory that has that name is complete.
  *
  * @param startTime ISO 8601; the snapshot holds every write acknowledged at QUORUM before it
+ * @param keyspaceNames the argument of --keyspace, sorted; empty if all keyspaces were requested
  * @param parts have disjoint ranges
  */
-record Manifest(int formatVersion, String id, String startTime, Source source, List<Part> parts) {
+record Manifest(
+        int formatVersion, String id, String startTime, List<String> keyspaceNames, Source source, List<Part> parts) {
     static final int FORMAT_VERSION = 2;
+
+    private static final String PARTIAL_PREFIX = "manifest";
+    private static final String PARTIAL_SUFFIX = ".partial";
+
+    /** The CRC32C of the compact JSON of all other properties. Earlier releases did not write it. */
+    private static final String CHECKSUM_PROPERTY = "checksum";
 
     private record Header(int formatVersion) {}
 
     static int readFormatVersion(Path file) throws IOException {
-        return AdminJson.decode(Files.readAllBytes(file), Header.class).formatVersion();
+        return readJson(file, Header.class).formatVersion();
     }
 
     static Manifest read(Path file) throws IOException {
@@ -43,7 +55,16 @@ record Manifest(int formatVersion, String id, String startTime, Source source, L
 
     /** Decodes a manifest of any version, supplying the properties that earlier releases did not write. */
     static <T> T decode(Path file, Class<T> type) throws IOException {
-        ObjectNode root = AdminJson.decode(Files.readAllBytes(file), ObjectNode.class);
+        ObjectNode root = readJson(file, ObjectNode.class);
+        JsonNode checksum = root.remove(CHECKSUM_PROPERTY);
+        if (checksum != null && checksum.asLong(-1) != computeChecksum(root)) {
+            throw new CommandException(file + " is damaged or was edited: its checksum does not match");
+        }
+        root.putIfAbsent("keyspaceNames", root.arrayNode());
+        for (JsonNode table : root.findParents("columns")) {
+            ((ObjectNode) table).putIfAbsent("columnDrops", root.arrayNode());
+            ((ObjectNode) table).putIfAbsent("timestampFloorMicros", root.numberNode(Long.MIN_VALUE));
+        }
         root.findParents("replication")
                 .forEach(keyspace -> ((ObjectNode) keyspace).putIfAbsent("types", root.arrayNode()));
         root.findParents("gcGraceSeconds")
@@ -51,13 +72,36 @@ record Manifest(int formatVersion, String id, String startTime, Source source, L
         return AdminJson.decode(AdminJson.encode(root), type);
     }
 
+    static boolean hasChecksum(Path file) throws IOException {
+        return readJson(file, ObjectNode.class).has(CHECKSUM_PROPERTY);
+    }
+
+    private static <T> T readJson(Path file, Class<T> type) throws IOException {
+        try {
+            return AdminJson.decode(Files.readAllBytes(file), type);
+        } catch (AdminException e) {
+            throw new CommandException(file + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private static long computeChecksum(ObjectNode content) {
+        var checksum = new CRC32C();
+        checksum.update(AdminJson.encode(content));
+        return checksum.getValue();
+    }
+
     Manifest withCatalog(Catalog catalog) {
         return new Manifest(
-                formatVersion, id, startTime, new Source(source.clusterId(), source.rangeCount(), catalog), parts);
+                formatVersion,
+                id,
+                startTime,
+                keyspaceNames,
+                new Source(source.clusterId(), source.rangeCount(), catalog),
+                parts);
     }
 
     Manifest withParts(List<Part> newParts) {
-        return new Manifest(formatVersion, id, startTime, source, newParts);
+        return new Manifest(formatVersion, id, startTime, keyspaceNames, source, newParts);
     }
 
     /** Returns the ranges that no part has, for each keyspace that has any. */
@@ -89,10 +133,17 @@ record Manifest(int formatVersion, String id, String startTime, Source source, L
     void writeDurably(Path file) throws IOException {
         Path directory = file.resolveSibling("");
         // A temporary file is readable only by its owner, which suits the roles' password hashes.
-        Path partialFile = Files.createTempFile(directory, "manifest", ".partial");
-        Files.writeString(partialFile, AdminJson.format(this), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Path partialFile = Files.createTempFile(directory, PARTIAL_PREFIX, PARTIAL_SUFFIX);
+        ObjectNode root = AdminJson.decode(AdminJson.encode(this), ObjectNode.class);
+        root.put(CHECKSUM_PROPERTY, computeChecksum(root));
+        Files.writeString(partialFile, AdminJson.format(root), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncDirectory(directory);
+    }
+
+    /** Returns whether file is what a failed {@link #writeDurably} has left. */
+    static boolean isPartialFile(Path file) {
+        return file.getFileName().toString().matches(PARTIAL_PREFIX + "\\d+" + Pattern.quote(PARTIAL_SUFFIX));
     }
 
     static void syncDirectory(Path directory) throws IOException {

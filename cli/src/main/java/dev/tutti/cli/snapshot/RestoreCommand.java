@@ -3,14 +3,19 @@ package dev.tutti.cli.snapshot;
 import dev.tutti.cli.admin.Statuses;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
+import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -55,7 +60,7 @@ public final class RestoreCommand extends TransferCommand {
             String startTime,
             Catalog catalog,
             int rangeCount,
-            BiFunction<Table, Table, List<ImportTask>> listTasks) {}
+            BiFunction<Table, RestoreTarget, List<ImportTask>> listTasks) {}
 
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
@@ -71,20 +76,24 @@ public final class RestoreCommand extends TransferCommand {
         Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
         Catalog selected = selectKeyspaces(snapshot.catalog());
         var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
-        Map<String, Integer> restoredRangeCounts =
-                client.call(AdminEndpoint.BEGIN_RESTORE, restore).restoredRangeCounts();
-        var tasks = new ArrayList<ImportTask>();
-        for (int index = 0; index < selected.tables().size(); index++) {
-            Table target = restore.catalog().tables().get(index);
-            int restoredRangeCount = restoredRangeCounts.getOrDefault(target.getQualifiedName(), 0);
-            snapshot.listTasks().apply(selected.tables().get(index), target).stream()
-                    .filter(task -> !task.isRestored(restoredRangeCount))
-                    .forEach(tasks::add);
-        }
         try (var nodes = new NodeClients(this::createClient)) {
-            var run = new RestoreRun(nodes, addresses, snapshot.id(), getDirectory(), snapshot.rangeCount());
+            RestoreProgress progress =
+                    nodes.call(getHost(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
+            progress.warnings().forEach(warning -> output.printf("%s.%n", warning));
+            output.flush();
+            Map<String, Integer> restoredRangeCounts = progress.restoredRangeCounts();
+            var tasks = new ArrayList<ImportTask>();
+            for (int index = 0; index < selected.tables().size(); index++) {
+                RestoreTarget target = progress.targets().get(index);
+                int restoredRangeCount =
+                        restoredRangeCounts.getOrDefault(target.table().getQualifiedName(), 0);
+                snapshot.listTasks().apply(selected.tables().get(index), target).stream()
+                        .filter(task -> !task.isRestored(restoredRangeCount))
+                        .forEach(tasks::add);
+            }
+            var run = new RestoreRun(nodes, addresses, getDirectory(), snapshot.rangeCount());
             long rowCount = run.execute(tasks, concurrency);
-            run.callAnyNode(AdminEndpoint.COMPLETE_RESTORE, restore);
+            run.callAnyNode(AdminEndpoint.COMPLETE_RESTORE, new CompletionRequest(progress.targets()));
             output.printf(
                     "Restored %s%s of %s from the snapshot of %s.%n",
                     restoredRangeCounts.values().stream().anyMatch(count -> count > 0) ? "the remaining " : "",
@@ -105,6 +114,7 @@ public final class RestoreCommand extends TransferCommand {
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {
         if (Manifest.readFormatVersion(file) == PageManifest.FORMAT_VERSION) {
             PageManifest pages = Manifest.decode(file, PageManifest.class);
+            pages.requireKnownTables(file);
             return new Snapshot(
                     pages.id(),
                     pages.startTime(),
@@ -116,10 +126,15 @@ public final class RestoreCommand extends TransferCommand {
                             .toList());
         }
         Manifest manifest = Manifest.read(file);
+        if (!manifest.listMissingRanges().isEmpty()) {
+            throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
+                    + manifest.listMissingRanges().getFirst().keyspace());
+        }
         return new Snapshot(
                 manifest.id(),
                 manifest.startTime(),
-                manifest.source().catalog(),
+                PartFloors.raiseTimestampFloors(
+                        manifest.source().catalog(), new DiskFileSystem(), getDirectory(), manifest.parts()),
                 manifest.source().rangeCount(),
                 (source, target) -> ImportTask.OfPart.list(manifest, source.keyspace(), target, minTaskCount));
     }
@@ -139,12 +154,7 @@ public final class RestoreCommand extends TransferCommand {
         }
         return new Catalog(
                 catalog.tables().stream()
-                        .map(table -> new Table(
-                                table.id(),
-                                renameKeyspace(table.keyspace()),
-                                table.name(),
-                                table.columns(),
-                                table.options()))
+                        .map(table -> table.withName(renameKeyspace(table.keyspace()), table.name()))
                         .toList(),
                 catalog.keyspaces().stream()
                         .map(keyspace ->

@@ -9,12 +9,15 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import me.tongfei.progressbar.ProgressBar;
 
 /** Spreads the tasks of a restore over the nodes, and records in the cluster how far they have come. */
@@ -24,27 +27,26 @@ final class RestoreRun {
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
     /** A request ends only between partitions, and a partition can have gigabytes. */
-    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
+    static final Duration CALL_TIMEOUT = Duration.ofMinutes(30);
 
     private final NodeClients nodes;
     private final List<String> addresses;
-    private final String snapshotId;
     private final SnapshotDirectory directory;
     private final int rangeCount;
     private int recordedTaskCount;
     private final AtomicInteger threadCount = new AtomicInteger();
+
+    private final Set<String> failedAddresses = ConcurrentHashMap.newKeySet();
 
     /** The node that the current thread uses, until that fails. */
     @SuppressWarnings("ThreadLocalUsage") // The threads end with this run.
     private final ThreadLocal<Integer> nodeIndex = ThreadLocal.withInitial(threadCount::getAndIncrement);
 
     /** @param rangeCount that of the snapshot's cluster */
-    RestoreRun(
-            NodeClients nodes, List<String> addresses, String snapshotId, SnapshotDirectory directory, int rangeCount) {
+    RestoreRun(NodeClients nodes, List<String> addresses, SnapshotDirectory directory, int rangeCount) {
         this.rangeCount = rangeCount;
         this.nodes = nodes;
         this.addresses = addresses;
-        this.snapshotId = snapshotId;
         this.directory = directory;
     }
 
@@ -60,7 +62,7 @@ final class RestoreRun {
                 .setInitialMax(tasks.size())
                 .build()) {
             List<Future<Long>> results = tasks.stream()
-                    .map(task -> executor.submit(() -> task.run(snapshotId, directory, this::callAnyNode)))
+                    .map(task -> executor.submit(() -> task.run(directory, this::callAnyNode)))
                     .toList();
             long rowCount = 0;
             long recordNanos = System.nanoTime();
@@ -84,27 +86,38 @@ final class RestoreRun {
     private void recordProgress(List<ImportTask> tasks, int endIndex) {
         ImportTask next = tasks.get(endIndex);
         tasks.subList(recordedTaskCount, endIndex).stream()
-                .map(ImportTask::table)
+                .map(ImportTask::target)
                 .distinct()
-                .forEach(table -> callAnyNode(
+                .forEach(target -> callAnyNode(
                         AdminEndpoint.RECORD_RESTORE_PROGRESS,
-                        new ProgressRequest(
-                                snapshotId, table, table.equals(next.table()) ? next.firstRange() : rangeCount)));
+                        new ProgressRequest(target, target.equals(next.target()) ? next.firstRange() : rangeCount)));
         recordedTaskCount = endIndex;
     }
 
     /** Retries on the next node, at once at first and then with growing delays. */
     <Q extends Record, R> R callAnyNode(AdminEndpoint<Q, R> endpoint, Q request) {
         for (int attempt = 0; ; attempt++) {
+            String address = addresses.get(nodeIndex.get() % addresses.size());
             try {
-                return nodes.call(addresses.get(nodeIndex.get() % addresses.size()), endpoint, request, CALL_TIMEOUT);
+                R response = nodes.call(address, endpoint, request, CALL_TIMEOUT);
+                failedAddresses.remove(address);
+                return response;
             } catch (AdminException e) {
+                failedAddresses.add(address);
                 if (attempt + 1 == MAX_ATTEMPT_COUNT || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
-                nodeIndex.set(nodeIndex.get() + 1);
+                nodeIndex.set(findNextIndex(nodeIndex.get()));
                 LockSupport.parkNanos(RETRY_DELAY.toNanos() * attempt * attempt);
             }
         }
+    }
+
+    /** Skips the nodes whose last call failed, unless all did, so that a stream does not wait for one silent node after another. */
+    private int findNextIndex(int index) {
+        return IntStream.rangeClosed(index + 1, index + addresses.size())
+                .filter(candidate -> !failedAddresses.contains(addresses.get(candidate % addresses.size())))
+                .findFirst()
+                .orElse(index + 1);
     }
 }

@@ -10,12 +10,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,26 +38,35 @@ public final class SnapshotCommand extends TransferCommand {
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         SnapshotDirectory target = getDirectory();
         Instant startTime = Instant.now();
-        Source source = client.call(AdminEndpoint.SNAPSHOT_SOURCE);
-        Optional<BaseSnapshot> baseSnapshot = findBase(target, source);
-        Manifest manifest = Files.exists(target.getIncompleteManifest())
-                ? continueSnapshot(target, source, output)
-                : startSnapshot(target, source, startTime);
-        Files.createDirectories(target.getFileDirectory());
-        Files.createDirectories(target.getPartDirectory());
         try (var nodes = new NodeClients(this::createClient)) {
-            var run = new SnapshotRun(client, nodes, target, baseSnapshot.orElse(null), manifest, output);
-            Manifest complete = run.execute();
-            output.printf(
-                    "Saved %s to %s: %s, of which %s were copied%s.%n",
-                    Quantities.formatCount(complete.source().catalog().tables().size(), "table"),
-                    directory,
-                    Quantities.formatBytes(complete.getSizeBytes()),
-                    Quantities.formatBytes(run.getCopiedBytes()),
-                    baseSnapshot
-                            .map(found -> "; the base was " + found.directory().root())
-                            .orElse(""));
+            Source source = nodes.call(
+                    getHost(), AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty(), SnapshotRun.CALL_TIMEOUT);
+            Optional<BaseSnapshot> baseSnapshot = findBase(target, source);
+            try (var _ = DirectoryLock.acquireLock(target)) {
+                Manifest manifest = Files.exists(target.getIncompleteManifest())
+                        ? continueSnapshot(target, source, output)
+                        : startSnapshot(target, source, startTime);
+                Files.createDirectories(target.getFileDirectory());
+                Files.createDirectories(target.getPartDirectory());
+                var run = new SnapshotRun(getHost(), nodes, target, baseSnapshot.orElse(null), manifest, output);
+                Manifest complete = run.execute();
+                output.printf(
+                        "Saved %s to %s: %s, of which %s were copied%s.%n",
+                        Quantities.formatCount(
+                                complete.source().catalog().tables().size(), "table"),
+                        directory,
+                        Quantities.formatBytes(complete.getSizeBytes()),
+                        Quantities.formatBytes(run.getCopiedBytes()),
+                        baseSnapshot
+                                .map(found ->
+                                        "; the base was " + found.directory().root())
+                                .orElse(""));
+            }
         }
+    }
+
+    private List<String> listRequestedKeyspaces() {
+        return keyspaceNames.stream().distinct().sorted().toList();
     }
 
     private Optional<BaseSnapshot> findBase(SnapshotDirectory target, Source source) throws IOException {
@@ -72,18 +79,13 @@ public final class SnapshotCommand extends TransferCommand {
     }
 
     private Manifest startSnapshot(SnapshotDirectory target, Source source, Instant startTime) throws IOException {
-        if (Files.exists(directory) && !PathUtils.isEmptyDirectory(directory)) {
-            throw new CommandException("--directory=" + directory + " must be new or empty");
-        }
         var manifest = new Manifest(
                 Manifest.FORMAT_VERSION,
                 UUID.randomUUID().toString(),
                 startTime.toString(),
+                listRequestedKeyspaces(),
                 new Source(source.clusterId(), source.rangeCount(), selectKeyspaces(source.catalog())),
                 List.of());
-        // The files hold all data and the roles' password hashes.
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         manifest.writeDurably(target.getIncompleteManifest());
         return manifest;
     }
@@ -92,6 +94,16 @@ public final class SnapshotCommand extends TransferCommand {
         Manifest manifest = Manifest.read(target.getIncompleteManifest());
         if (!manifest.source().clusterId().equals(source.clusterId())) {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot of another cluster");
+        }
+        if (!Manifest.hasChecksum(target.getIncompleteManifest())) {
+            throw new CommandException("--directory=" + directory + " has an incomplete snapshot of an earlier release,"
+                    + " whose schema was not confirmed; start again in a new directory");
+        }
+        List<String> savedNames = manifest.keyspaceNames();
+        if (!savedNames.equals(listRequestedKeyspaces())) {
+            throw new CommandException("--directory=" + directory + " has an incomplete snapshot that was started "
+                    + (savedNames.isEmpty() ? "without --keyspace" : "with --keyspace=" + String.join(",", savedNames))
+                    + "; repeat that command, or start again in a new directory");
         }
         output.printf("Continuing the snapshot of %s.%n", manifest.startTime());
         return manifest;

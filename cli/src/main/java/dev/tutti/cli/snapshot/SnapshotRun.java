@@ -7,11 +7,13 @@ import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
-import dev.tutti.server.api.AdminClient;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import java.io.IOException;
@@ -45,9 +47,12 @@ final class SnapshotRun {
     private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
     /** Exceeds the time for which a node waits for its peers. */
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(90);
+    static final Duration CALL_TIMEOUT = Duration.ofSeconds(90);
 
-    private final AdminClient client;
+    /** Is for a capture that rewrites files, and is below the expiry of its links. */
+    private static final Duration FILTERED_CAPTURE_TIMEOUT = Duration.ofMinutes(45);
+
+    private final String host;
     private final NodeClients nodes;
     private final SnapshotDirectory directory;
     private final @Nullable BaseSnapshot base;
@@ -57,17 +62,18 @@ final class SnapshotRun {
     /** The latest error of each node that failed in the current step. */
     private final Map<String, String> errorsByAddress = new ConcurrentHashMap<>();
 
+    private final Set<String> verifiedPartNames = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
     private Manifest manifest;
 
     SnapshotRun(
-            AdminClient client,
+            String host,
             NodeClients nodes,
             SnapshotDirectory directory,
             @Nullable BaseSnapshot base,
             Manifest manifest,
             PrintWriter output) {
-        this.client = client;
+        this.host = host;
         this.nodes = nodes;
         this.directory = directory;
         this.base = base;
@@ -89,10 +95,11 @@ final class SnapshotRun {
                 recordParts(callAll(manifest.parts(), Part::address, part -> copyPart(part, progress)));
             }
         } while (!manifest.listMissingRanges().isEmpty());
-        recordLatestTypes();
+        recordLatestSchema();
         deleteOthers(
                 directory.getFileDirectory(), manifest.parts().stream().flatMap(part -> part.fileNames().stream()));
         deleteOthers(directory.getPartDirectory(), manifest.parts().stream().map(Part::name));
+        requireAllFiles();
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
         Manifest.syncDirectory(directory.root());
         return manifest;
@@ -100,18 +107,21 @@ final class SnapshotRun {
 
     private void captureMissingRanges() throws IOException {
         long startNanos = System.nanoTime();
-        List<Assignment> assignments = createPlan();
+        Plan plan = createPlan();
+        boolean excludesOtherTables = !manifest.keyspaceNames().isEmpty();
         List<Part> captured = callAll(
-                assignments,
+                plan.assignments(),
                 Assignment::address,
                 assignment -> nodes.call(
                                 assignment.address(),
                                 AdminEndpoint.CAPTURE_SNAPSHOT,
                                 new CaptureRequest(
                                         directory.root().toString(),
+                                        plan.epoch(),
                                         manifest.source().catalog().tables(),
-                                        assignment.ranges()),
-                                CALL_TIMEOUT)
+                                        assignment.ranges(),
+                                        excludesOtherTables),
+                                excludesOtherTables ? FILTERED_CAPTURE_TIMEOUT : CALL_TIMEOUT)
                         .parts());
         recordParts(Stream.concat(manifest.parts().stream(), captured.stream()).toList());
         if (!captured.isEmpty()) {
@@ -126,34 +136,49 @@ final class SnapshotRun {
         }
     }
 
-    private void recordLatestTypes() throws IOException {
-        Catalog saved = manifest.source().catalog();
-        if (saved.keyspaces().stream().anyMatch(keyspace -> !keyspace.types().isEmpty())) {
-            Catalog latest = callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
-                    .catalog();
-            manifest = manifest.withCatalog(LatestTypes.apply(saved, latest));
-            manifest.writeDurably(directory.getIncompleteManifest());
+    /** The parts may have fields that were added, and lack tombstones that were purged, after the snapshot began. */
+    private void recordLatestSchema() throws IOException {
+        Catalog latest = callAnyNode(AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty())
+                .catalog();
+        manifest = manifest.withCatalog(LatestTypes.apply(manifest.source().catalog(), latest)
+                .raiseTimestampFloors(
+                        latest.tables().stream().collect(Collectors.toMap(Table::id, Table::timestampFloorMicros))));
+        manifest.writeDurably(directory.getIncompleteManifest());
+    }
+
+    /** The nodes have verified each part, but something may have deleted files since, or they may write to other disks. */
+    private void requireAllFiles() {
+        for (Part part : manifest.parts()) {
+            Stream<Path> files = part.fileNames().stream().map(directory.getFileDirectory()::resolve);
+            Stream.concat(Stream.of(directory.getPart(part.name())), files)
+                    .filter(file -> !Files.exists(file))
+                    .findFirst()
+                    .ifPresent(file -> {
+                        throw new CommandException(file + " is missing, although " + part.address()
+                                + " has saved it. Repeat the command to continue");
+                    });
         }
     }
 
-    private List<Assignment> createPlan() {
+    private Plan createPlan() {
         var request = new PlanRequest(
+                manifest.source().catalog().tables(),
                 manifest.listMissingRanges(),
                 failureCountsByAddress.entrySet().stream()
                         .filter(entry -> entry.getValue() >= MAX_FAILURES_PER_NODE)
                         .map(Map.Entry::getKey)
                         .toList());
-        return callAnyNode(AdminEndpoint.PLAN_SNAPSHOT, request).assignments();
+        return callAnyNode(AdminEndpoint.PLAN_SNAPSHOT, request);
     }
 
     /** Asks the node of the command, or else one that has a part, since that node may be the one that failed. */
     private <Q extends Record, R> R callAnyNode(AdminEndpoint<Q, R> endpoint, Q request) {
         try {
-            return client.call(endpoint, request, CALL_TIMEOUT);
+            return nodes.call(host, endpoint, request, CALL_TIMEOUT);
         } catch (AdminException e) {
             String address = manifest.parts().stream()
                     .map(Part::address)
-                    .filter(candidate -> !failureCountsByAddress.containsKey(candidate))
+                    .filter(candidate -> !candidate.equals(host) && !failureCountsByAddress.containsKey(candidate))
                     .findFirst()
                     .orElseThrow(() -> new CommandException(e.getMessage() + ". Repeat the command to continue", e));
             return nodes.call(address, endpoint, request, CALL_TIMEOUT);
@@ -161,15 +186,19 @@ final class SnapshotRun {
     }
 
     private List<Part> copyPart(Part part, ProgressBar progress) {
-        if (base != null) {
+        boolean isComplete = verifiedPartNames.contains(part.name());
+        if (base != null && !isComplete) {
             base.linkFiles(part.fileNames(), directory);
         }
-        var request = new CopyRequest(directory.root().toString(), part.name());
+        boolean wasSaved = Files.exists(directory.getPart(part.name()));
+        CopyPosition position = CopyPosition.START;
+        String address = part.address();
         long partBytes = 0;
-        boolean isComplete = Files.exists(directory.getPart(part.name()));
         for (int failureCount = 0; !isComplete; ) {
             try {
-                CopyProgress step = nodes.call(part.address(), AdminEndpoint.COPY_SNAPSHOT, request, CALL_TIMEOUT);
+                var request = new CopyRequest(directory.root().toString(), part.name(), position);
+                CopyProgress step = nodes.call(address, AdminEndpoint.COPY_SNAPSHOT, request, CALL_TIMEOUT);
+                position = step.position();
                 copiedBytes.addAndGet(step.copiedBytes());
                 partBytes += step.copiedBytes();
                 progress.stepBy(step.copiedBytes());
@@ -179,9 +208,12 @@ final class SnapshotRun {
                 if (++failureCount == MAX_COPY_ATTEMPT_COUNT) {
                     throw e;
                 }
+                // A part that an earlier command saved needs only verification, which any node can do.
+                address = wasSaved ? host : address;
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
+        verifiedPartNames.add(part.name());
         progress.stepBy(Math.max(0, part.sizeBytes() - partBytes));
         return List.of(part);
     }

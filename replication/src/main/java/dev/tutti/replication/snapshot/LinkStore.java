@@ -2,10 +2,13 @@ package dev.tutti.replication.snapshot;
 
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
+import dev.tutti.storage.snapshot.TableFilter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,16 +39,29 @@ final class LinkStore {
     void linkPart(String partName, CapturedView captured) throws IOException {
         fileSystem.createDirectories(directory.resolve(partName));
         try {
-            for (int index = 0; index < captured.paths().size(); index++) {
-                fileSystem.createLink(
-                        getPath(partName, captured.view().fileNames().get(index)),
-                        captured.paths().get(index));
+            List<String> names = captured.view().fileNames();
+            var linkedNames = new HashSet<String>();
+            for (int index = 0; index < names.size(); index++) {
+                // After changes of the shard count, an engine can hold one file under several ids.
+                if (linkedNames.add(names.get(index))) {
+                    fileSystem.createLink(
+                            getPath(partName, names.get(index)),
+                            captured.paths().get(index));
+                }
             }
             captured.view().write(fileSystem, getPath(partName, VIEW_NAME));
         } catch (IOException e) {
             deletePart(partName);
             throw e;
         }
+    }
+
+    TableFilter createFilter(String partName, SavedView view, List<ScanRequest> scans, long randomId) {
+        return new TableFilter(fileSystem, directory.resolve(partName), view, scans, randomId);
+    }
+
+    void replaceView(String partName, SavedView view) throws IOException {
+        view.write(fileSystem, getPath(partName, VIEW_NAME));
     }
 
     /** Returns the part's view, and postpones its expiry. */

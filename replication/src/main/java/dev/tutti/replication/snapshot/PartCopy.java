@@ -3,6 +3,7 @@ package dev.tutti.replication.snapshot;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.storage.file.BlockVerifier;
 import dev.tutti.storage.file.SortedFile;
@@ -10,15 +11,25 @@ import dev.tutti.storage.snapshot.SavedView;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Copies a captured part to a snapshot's directory, in slices. All progress is in that directory, so another instance
- * continues where this one stops. Methods block; use it from one thread at a time.
+ * Copies a captured part to a snapshot's directory, in slices, and verifies every file there, also those that were linked
+ * from an earlier snapshot or copied by another replica. Another instance continues at this one's {@link CopyPosition};
+ * from the start, it verifies again but copies only what is missing. Methods block; use it from one thread at a time.
  */
 final class PartCopy implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartCopy.class);
+
     /** Each slice is synced, so that the copy never leaves the disk a burst of dirty pages. */
     private static final int SLICE_BYTES = 1 << 20;
+
+    private static final int VERIFIED_SLICE_BYTES = 4 << 20;
 
     private final FileSystem fileSystem;
     private final LinkStore links;
@@ -26,46 +37,48 @@ final class PartCopy implements Closeable {
     private final String partName;
     private final Path partFile;
     private @Nullable SavedView view;
-    private int fileIndex;
 
-    /** Stays open between slices, because a file of format version 1 can have megabytes of root index. */
+    /** Whether the snapshot already had the part, whose links are then gone. */
+    private boolean wasSaved;
+
+    private CopyPosition position;
+
+    /** Both stay open between slices, because a file of format version 1 can have megabytes of root index. */
     private @Nullable SortedFile source;
 
-    /** How much of the current file is durable; negative until that is known. */
-    private long position = -1;
+    private @Nullable SortedFile savedFile;
+
+    /** How much of the current file's copy is durable; negative until that is known. */
+    private long durableBytes = -1;
 
     private long copiedBytes;
     private boolean isComplete;
 
-    PartCopy(FileSystem fileSystem, LinkStore links, SnapshotDirectory directory, String partName) {
+    PartCopy(
+            FileSystem fileSystem,
+            LinkStore links,
+            SnapshotDirectory directory,
+            String partName,
+            CopyPosition position) {
         this.fileSystem = fileSystem;
         this.links = links;
         this.directory = directory;
         this.partName = partName;
+        this.position = position;
         partFile = directory.getPart(partName);
     }
 
     /** Returns whether more remains. */
     boolean copySlice() throws IOException {
-        if (view == null && !fileSystem.exists(partFile)) {
-            view = links.usePart(partName);
+        if (view == null) {
+            wasSaved = fileSystem.exists(partFile);
+            view = wasSaved ? SavedView.read(fileSystem, partFile) : links.usePart(partName);
         }
-        if (view != null) {
-            for (; fileIndex < view.fileNames().size(); fileIndex++) {
-                String name = view.fileNames().get(fileIndex);
-                if (!fileSystem.exists(directory.getFileDirectory().resolve(name))) {
-                    try {
-                        copyFileSlice(view, name);
-                    } catch (MalformedDataException e) {
-                        // Later snapshots would share the damaged file, and none of them could be restored.
-                        throw new SnapshotException(
-                                "file " + links.getPath(partName, name) + " is damaged: " + e.getMessage());
-                    }
-                    return true;
-                }
-                position = -1;
-                close();
-            }
+        if (position.fileIndex() < view.fileNames().size()) {
+            advanceFile(view, view.fileNames().get(position.fileIndex()));
+            return true;
+        }
+        if (!wasSaved) {
             fileSystem.syncDirectory(directory.getFileDirectory());
             view.write(fileSystem, partFile);
         }
@@ -74,44 +87,87 @@ final class PartCopy implements Closeable {
         return false;
     }
 
-    private void copyFileSlice(SavedView savedView, String name) throws IOException {
+    private void advanceFile(SavedView savedView, String name) throws IOException {
+        Path file = directory.getFileDirectory().resolve(name);
         // Two replicas may have the same file, so each part has a partial copy of its own.
-        Path partialFile = directory.getFileDirectory().resolve(name + "." + partName);
+        Path partialFile = file.resolveSibling(name + "." + partName);
+        if (wasSaved || (fileSystem.exists(file) && !fileSystem.exists(partialFile))) {
+            try {
+                verifyFileSlice(savedView, file);
+                return;
+            } catch (IOException | MalformedDataException e) {
+                if (wasSaved || position.isCopied()) {
+                    throw new SnapshotException("snapshot file " + file + " is unusable: " + e);
+                }
+                LOGGER.warn("Copying {} again, because it is unusable: {}", file, e.toString());
+            }
+        }
+        try {
+            copyFileSlice(savedView, name, partialFile);
+        } catch (MalformedDataException e) {
+            throw new SnapshotException("file " + links.getPath(partName, name) + " is damaged: " + e.getMessage());
+        }
+    }
+
+    private void verifyFileSlice(SavedView savedView, Path file) throws IOException {
+        if (savedFile == null) {
+            savedFile = savedView.openFile(fileSystem, file, position.fileIndex());
+        }
+        long endOffset = position.verifiedBytes() + VERIFIED_SLICE_BYTES;
+        verifySpan(savedView, savedFile, position.verifiedBytes(), endOffset);
+        if (endOffset < savedFile.getSizeBytes()) {
+            position = new CopyPosition(position.fileIndex(), endOffset, position.isCopied());
+        } else {
+            position = new CopyPosition(position.fileIndex() + 1, 0, false);
+            close();
+        }
+    }
+
+    private void copyFileSlice(SavedView savedView, String name, Path partialFile) throws IOException {
         if (source == null) {
-            source = savedView.openFile(fileSystem, links.getPath(partName, name), fileIndex);
+            source = savedView.openFile(fileSystem, links.getPath(partName, name), position.fileIndex());
         }
         long sizeBytes = source.getSizeBytes();
         try (FileHandle target = fileSystem.open(partialFile, FileSystem.Mode.WRITE)) {
-            if (position < 0) {
+            if (durableBytes < 0) {
                 // A crash may have extended the file by a slice without its content.
-                position = Math.max(0, target.getSize() - SLICE_BYTES);
+                durableBytes = Math.max(0, target.getSize() - SLICE_BYTES);
             }
-            int length = (int) Math.min(SLICE_BYTES, sizeBytes - position);
-            BlockVerifier.verifySpan(
-                    source,
-                    position,
-                    position + length,
-                    savedView.manifest().files().get(fileIndex).damagedBlocks());
-            target.write(position, source.readBytes(position, length), 0, length);
+            int length = (int) Math.min(SLICE_BYTES, sizeBytes - durableBytes);
+            verifySpan(savedView, source, durableBytes, durableBytes + length);
+            target.write(durableBytes, source.readBytes(durableBytes, length), 0, length);
             target.sync();
-            position += length;
+            durableBytes += length;
             copiedBytes += length;
         }
-        if (position == sizeBytes) {
+        if (durableBytes == sizeBytes) {
+            close();
             fileSystem.rename(partialFile, directory.getFileDirectory().resolve(name));
+            position = new CopyPosition(position.fileIndex(), 0, true);
+            durableBytes = -1;
         }
+    }
+
+    private void verifySpan(SavedView savedView, SortedFile file, long startOffset, long endOffset) throws IOException {
+        BlockVerifier.verifySpan(
+                file,
+                startOffset,
+                endOffset,
+                savedView.manifest().files().get(position.fileIndex()).damagedBlocks());
     }
 
     @Override
     public void close() throws IOException {
-        SortedFile openFile = source;
+        List<SortedFile> openFiles =
+                Stream.of(source, savedFile).filter(Objects::nonNull).toList();
         source = null;
-        if (openFile != null) {
-            openFile.close();
+        savedFile = null;
+        for (SortedFile file : openFiles) {
+            file.close();
         }
     }
 
     CopyProgress getProgress() {
-        return new CopyProgress(copiedBytes, isComplete);
+        return new CopyProgress(copiedBytes, isComplete, position);
     }
 }

@@ -44,9 +44,10 @@ final class PartImport {
     private final PartitionScanner scanner;
     private final long nowSeconds;
     private final long startNanos;
-    private final RowListWriter liveRows = new RowListWriter();
+    private final RowListWriter convertedRows = new RowListWriter();
     private boolean isInPartition;
     private boolean isFinished;
+    private boolean isRowCounted;
     private byte[] lastRowKey = Bytes.EMPTY;
     private byte @Nullable [] lastKey;
     private long rowCount;
@@ -63,7 +64,7 @@ final class PartImport {
             EventLoop loop, FileSystem fileSystem, RowRestorer restorer, PartImportRequest request) {
         return loop.submitBlocking(WorkClass.READ, () -> openPart(fileSystem, request))
                 .thenCompose(reader -> {
-                    int tableId = request.table().id();
+                    int tableId = request.target().table().id();
                     byte[] afterKey = request.afterKey();
                     PartitionScanner scanner = reader.openScanner(new ScanRequest(
                             List.of(tableId),
@@ -123,21 +124,24 @@ final class PartImport {
         return batch;
     }
 
-    /** Adds the live atoms of the partition's next rows to batch, and returns the size of those rows. */
+    /** Adds the partition's next rows to batch, and returns the size of those rows. */
     private long readMutation(List<Mutation> batch) throws StorageException {
-        ByteWriter output = liveRows.output().clear();
+        ByteWriter output = convertedRows.output().clear();
         long readBytes = 0;
         for (; isInPartition && readBytes < MAX_MUTATION_BYTES; isInPartition = scanner.nextRow()) {
             RowCursor row = scanner.getRow();
             byte[] rowKey = row.copyKey();
-            boolean isSameRow = Arrays.equals(rowKey, lastRowKey);
-            if (isSameRow && output.length() > 0) {
+            if (!Arrays.equals(rowKey, lastRowKey)) {
+                lastRowKey = rowKey;
+                isRowCounted = !row.isRegular();
+            } else if (output.length() > 0) {
+                // Each fragment of a row goes into a mutation of its own.
                 break;
             }
             readBytes += row.rowLength();
-            if (restorer.convertRow(row, nowSeconds, liveRows) && !isSameRow) {
-                lastRowKey = rowKey;
-                rowCount += row.isRegular() ? 1 : 0;
+            if (restorer.convertRow(row, nowSeconds, convertedRows) && !isRowCounted) {
+                isRowCounted = true;
+                rowCount++;
             }
         }
         if (output.length() > 0) {

@@ -1,6 +1,9 @@
 package dev.tutti.replication.snapshot;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.AtomCursor;
@@ -9,6 +12,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -22,9 +26,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
- * Writes a snapshot's rows to the table that was created for them, at QUORUM, with their original timestamps and expiry
+ * Writes a snapshot's rows to the table that was created for them, to a majority of their replicas, with their original timestamps and expiry
  * times. The conversions may run on any thread; writes are confined to the loop of the {@link DataService}.
  */
 final class RowRestorer {
@@ -38,25 +43,27 @@ final class RowRestorer {
 
     private final EventLoop loop;
     private final DataService data;
+    private final Supplier<ClusterMetadata> metadata;
+    private final int keyspaceId;
     private final int tableId;
     private final Map<Integer, Integer> columnIdsBySourceId = new HashMap<>();
 
-    /** @throws SnapshotException unless target has the columns of source in the same order */
-    RowRestorer(EventLoop loop, DataService data, Table source, TableMetadata target) {
+    /** @param target was created with the columns of source, in their order */
+    RowRestorer(
+            EventLoop loop, DataService data, Supplier<ClusterMetadata> metadata, Table source, TableMetadata target) {
         this.loop = loop;
         this.data = data;
+        this.metadata = metadata;
+        keyspaceId = target.keyspaceId();
         tableId = target.id();
+        columnIdsBySourceId.put(Atoms.ROW_TOMBSTONE_COLUMN, Atoms.ROW_TOMBSTONE_COLUMN);
         columnIdsBySourceId.put(Atoms.ROW_MARKER_COLUMN, Atoms.ROW_MARKER_COLUMN);
-        int previousId = Atoms.ROW_MARKER_COLUMN;
-        for (ColumnMetadata sourceColumn : source.columns()) {
-            ColumnMetadata column = target.getColumn(sourceColumn.name());
-            // Atoms are sorted by column id, so the mapping has to preserve the order.
-            if (column == null || column.id() <= previousId || !column.type().equals(sourceColumn.type())) {
-                throw new SnapshotException(
-                        "column " + sourceColumn.name() + " of table " + target.name() + " changed during the restore");
+        // By position and not by name, because a column that is dropped and added again must not get the old values.
+        for (int index = 0; index < source.columns().size(); index++) {
+            int columnId = ColumnMetadata.FIRST_ID + index;
+            if (!target.droppedColumnIds().contains(columnId)) {
+                columnIdsBySourceId.put(source.columns().get(index).id(), columnId);
             }
-            previousId = column.id();
-            columnIdsBySourceId.put(sourceColumn.id(), column.id());
         }
     }
 
@@ -64,26 +71,40 @@ final class RowRestorer {
         return mutationCount >= MAX_BATCH_MUTATION_COUNT || byteCount >= MAX_BATCH_BYTES;
     }
 
-    /** Appends the current row's live atoms of the snapshot's columns to target, and returns whether it had any. */
+    /**
+     * Appends the current row's atoms of the snapshot's columns to target, and returns whether any is live at nowSeconds.
+     * Tombstones and expired cells are kept, because they delete older writes that have yet to arrive.
+     */
     boolean convertRow(RowCursor row, long nowSeconds, RowListWriter target) {
+        boolean isLive = false;
         target.beginRow(row);
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
             Integer columnId = columnIdsBySourceId.get(atom.columnId());
-            if (columnId != null && atom.isLive(nowSeconds)) {
-                byte[] path = atom.hasPath()
-                        ? Arrays.copyOfRange(atom.array(), atom.pathOffset(), atom.pathOffset() + atom.pathLength())
-                        : null;
-                target.writeCell(
-                        columnId,
-                        path,
-                        atom.timestamp(),
-                        atom.expirySeconds(),
-                        atom.array(),
-                        atom.valueOffset(),
-                        atom.valueLength());
+            if (columnId != null) {
+                writeAtom(atom, columnId, target);
+                isLive |= atom.isLive(nowSeconds);
             }
         }
-        return target.endRow();
+        target.endRow();
+        return isLive;
+    }
+
+    private static void writeAtom(AtomCursor atom, int columnId, RowListWriter target) {
+        byte[] path = atom.hasPath()
+                ? Arrays.copyOfRange(atom.array(), atom.pathOffset(), atom.pathOffset() + atom.pathLength())
+                : null;
+        if (atom.isTombstone()) {
+            target.writeTombstone(columnId, path, atom.timestamp());
+        } else {
+            target.writeCell(
+                    columnId,
+                    path,
+                    atom.timestamp(),
+                    atom.expirySeconds(),
+                    atom.array(),
+                    atom.valueOffset(),
+                    atom.valueLength());
+        }
     }
 
     Mutation createMutation(PartitionKey sourceKey, byte[] convertedRows) {
@@ -117,13 +138,36 @@ final class RowRestorer {
     }
 
     private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, int failureCount) {
-        CompletableFuture<WriteAcknowledgement> attempt =
-                RequestFuture.startRequest(callback -> data.write(mutation, ConsistencyLevel.QUORUM, callback));
+        CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(
+                callback -> data.write(mutation, chooseConsistency(mutation.key()), callback));
         // A replica may still hold the rows of the failed attempt, which the next one would stamp again.
         return failureCount + 1 == MAX_WRITE_ATTEMPT_COUNT
                 ? attempt
                 : attempt.exceptionallyCompose(_ -> loop.delay(FIRST_RETRY_DELAY_NANOS << failureCount)
                         .thenCompose(_ -> write(
                                 new Mutation(mutation.key(), mutation.rows().clone()), failureCount + 1)));
+    }
+
+    /** A cluster with fewer nodes than a quorum of the replication factor has no QUORUM, but has a majority of its replicas. */
+    private ConsistencyLevel chooseConsistency(PartitionKey key) {
+        ClusterMetadata latest = metadata.get();
+        KeyspaceMetadata keyspace = latest.getKeyspace(keyspaceId);
+        if (keyspace == null) {
+            return ConsistencyLevel.QUORUM;
+        }
+        ReplicaSet replicas = keyspace.replicaSets().get(Tokens.getRange(key.token(), latest.getRangeCount()));
+        int replicaCount = replicas.current().length;
+        if (replicas.isMoving()
+                || replicaCount
+                        >= ConsistencyLevel.QUORUM.getRequiredCount(
+                                keyspace.replication().factor())) {
+            return ConsistencyLevel.QUORUM;
+        }
+        return switch (ConsistencyLevel.QUORUM.getRequiredCount(replicaCount)) {
+            case 1 -> ConsistencyLevel.ONE;
+            case 2 -> ConsistencyLevel.TWO;
+            case 3 -> ConsistencyLevel.THREE;
+            default -> ConsistencyLevel.QUORUM;
+        };
     }
 }

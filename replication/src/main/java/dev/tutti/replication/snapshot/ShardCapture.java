@@ -1,15 +1,21 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
+import dev.tutti.storage.snapshot.SavedView;
+import dev.tutti.storage.snapshot.TableFilter;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.List;
@@ -25,16 +31,17 @@ final class ShardCapture {
 
     private final ShardContext shard;
     private final LinkStore links;
-    private final List<Table> tables;
+    private final CaptureRequest request;
     private final List<KeyspaceRanges> selection;
     private final String partName;
     private final long rebuiltRangeCount;
+    private List<ScanRequest> scans = List.of();
 
     /** @param selection ranges of this shard */
-    ShardCapture(ShardContext shard, LinkStore links, List<Table> tables, List<KeyspaceRanges> selection) {
+    ShardCapture(ShardContext shard, LinkStore links, CaptureRequest request, List<KeyspaceRanges> selection) {
         this.shard = shard;
         this.links = links;
-        this.tables = tables;
+        this.request = request;
         this.selection = selection;
         partName = "%d-%016x"
                 .formatted(
@@ -49,35 +56,71 @@ final class ShardCapture {
     }
 
     CompletableFuture<Part> capture() {
-        return Futures.collect(selection.stream()
-                        .map(ranges -> shard.convergence()
-                                .waitUntilMajorityIsPulled(getKeyspaceId(ranges), BitSet.valueOf(ranges.rangeBits())))
-                        .toList())
+        return Futures.collect(selection.stream().map(this::pullMajority).toList())
                 .thenCompose(_ -> shard.storage().flush())
-                .thenCompose(_ -> linkFiles(1));
+                .thenCompose(_ -> linkFiles(1))
+                .thenCompose(view -> request.excludesOtherTables()
+                        ? excludeOtherTables(view)
+                        : CompletableFuture.completedFuture(view))
+                .thenApply(view -> new Part(
+                        partName,
+                        shard.transport().getLocalEndpoint().address(),
+                        selection,
+                        view.fileNames(),
+                        view.getSizeBytes()));
     }
 
-    private CompletableFuture<Part> linkFiles(int attemptCount) {
+    private CompletableFuture<Void> pullMajority(KeyspaceRanges ranges) {
+        return shard.convergence()
+                .waitUntilMajorityIsPulled(getKeyspaceId(ranges), BitSet.valueOf(ranges.rangeBits()))
+                .exceptionally(failure -> {
+                    throw new SnapshotException("keyspace " + ranges.keyspace() + ": "
+                            + Futures.unwrap(failure).getMessage());
+                });
+    }
+
+    private CompletableFuture<SavedView> linkFiles(int attemptCount) {
         if (shard.storage().getDamage() != null || getRebuiltRangeCount() != rebuiltRangeCount) {
             throw new SnapshotException("this replica found damage, or began a rebuild, during the snapshot");
         }
-        CapturedView captured = shard.storage()
-                .captureView(selection.stream().map(this::createScan).toList(), partName);
-        var part = new Part(
-                partName,
-                shard.transport().getLocalEndpoint().address(),
-                selection,
-                captured.view().fileNames(),
-                captured.view().getSizeBytes());
+        scans = selection.stream().map(this::createScan).toList();
+        CapturedView captured = shard.storage().captureView(scans, partName);
         return shard.loop()
                 .submitBlocking(WorkClass.BACKGROUND, () -> {
                     links.linkPart(partName, captured);
-                    return part;
+                    return captured.view();
                 })
                 .exceptionallyCompose(failure ->
                         Futures.unwrap(failure) instanceof NoSuchFileException && attemptCount < MAX_LINK_ATTEMPT_COUNT
                                 ? linkFiles(attemptCount + 1)
                                 : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Replaces the linked files that hold other tables too, at the pace of the background scheduler. */
+    private CompletableFuture<SavedView> excludeOtherTables(SavedView view) {
+        EventLoop loop = shard.loop();
+        TableFilter filter =
+                links.createFilter(partName, view, scans, loop.getRandom().nextLong());
+        CompletableFuture<SavedView> filtered = loop.submitBlocking(WorkClass.BACKGROUND, filter::openFiles)
+                .thenCompose(memoryBytes -> loop.getMemory()
+                        .callReserved(
+                                MemoryPool.BACKGROUND,
+                                memoryBytes,
+                                () -> Futures.repeatWhile(
+                                        loop,
+                                        () -> shard.scheduler().runBlocking(JobKind.SNAPSHOT, filter::rewriteSlice))))
+                .thenApply(_ -> filter.getView());
+        return filtered.handle((result, _) -> result)
+                .thenCompose(result -> loop.submitBlocking(WorkClass.BACKGROUND, () -> {
+                    filter.close();
+                    if (result == null) {
+                        links.deletePart(partName);
+                    } else {
+                        links.replaceView(partName, result);
+                    }
+                    return partName;
+                }))
+                .thenCompose(_ -> filtered);
     }
 
     /** Throws if storage may have discarded some of what the scan selects. */
@@ -91,15 +134,10 @@ final class ShardCapture {
                         || shard.convergence().getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)) {
             throw new SnapshotException("ranges of keyspace " + selected.keyspace() + " moved or became unready");
         }
-        List<Table> keyspaceTables = tables.stream()
+        List<Table> keyspaceTables = request.tables().stream()
                 .filter(table -> table.keyspace().equals(selected.keyspace()))
                 .toList();
-        for (Table table : keyspaceTables) {
-            if (metadata.getTable(table.id()) == null) {
-                throw new SnapshotException("table " + table.getQualifiedName()
-                        + " was dropped or truncated; start again in a new directory");
-            }
-        }
+        keyspaceTables.forEach(table -> SnapshotPlanner.requireTable(metadata, table));
         return new ScanRequest(keyspaceTables.stream().map(Table::id).toList(), ranges, ScanRequest.ALL_STAMPS, null);
     }
 

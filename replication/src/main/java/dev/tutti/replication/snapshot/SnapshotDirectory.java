@@ -14,6 +14,11 @@ public record SnapshotDirectory(Path root) {
         return root.resolve("incomplete.json");
     }
 
+    /** Is locked by the command that takes the snapshot. */
+    public Path getLockFile() {
+        return root.resolve("lock");
+    }
+
     public Path getFileDirectory() {
         return root.resolve("files");
     }

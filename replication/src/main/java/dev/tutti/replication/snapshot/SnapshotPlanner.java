@@ -1,11 +1,13 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
-import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -25,7 +27,8 @@ final class SnapshotPlanner {
     private SnapshotPlanner() {}
 
     /** @throws SnapshotException if a range has no usable replica */
-    static Plan createPlan(ClusterMetadata metadata, List<KeyspaceRanges> selection, Predicate<NodeInfo> isUsable) {
+    static List<Assignment> assignRanges(
+            ClusterMetadata metadata, List<KeyspaceRanges> selection, Predicate<NodeInfo> isUsable) {
         var rangesByAddress = new TreeMap<String, List<KeyspaceRanges>>();
         for (KeyspaceRanges selected : selection) {
             KeyspaceMetadata keyspace = requireKeyspace(metadata, selected.keyspace());
@@ -41,9 +44,9 @@ final class SnapshotPlanner {
                     .computeIfAbsent(address, _ -> new ArrayList<>())
                     .add(new KeyspaceRanges(keyspace.name(), bits.toByteArray())));
         }
-        return new Plan(rangesByAddress.entrySet().stream()
+        return rangesByAddress.entrySet().stream()
                 .map(entry -> new Assignment(entry.getKey(), entry.getValue()))
-                .toList());
+                .toList();
     }
 
     static KeyspaceMetadata requireKeyspace(ClusterMetadata metadata, String name) {
@@ -52,6 +55,21 @@ final class SnapshotPlanner {
             throw new SnapshotException("keyspace " + name + " was dropped; start again in a new directory");
         }
         return keyspace;
+    }
+
+    /** Throws if storage may have discarded atoms of table. It discards those of a dropped column file by file. */
+    static void requireTable(ClusterMetadata metadata, Table table) {
+        TableMetadata current = metadata.getTable(table.id());
+        if (current == null) {
+            throw new SnapshotException(
+                    "table " + table.getQualifiedName() + " was dropped or truncated; start again in a new directory");
+        }
+        for (ColumnMetadata column : table.columns()) {
+            if (current.droppedColumnIds().contains(column.id())) {
+                throw new SnapshotException("column " + column.name() + " of table " + table.getQualifiedName()
+                        + " was dropped; start again in a new directory");
+            }
+        }
     }
 
     private static NodeInfo chooseReplica(

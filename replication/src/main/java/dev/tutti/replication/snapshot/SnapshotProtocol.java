@@ -3,6 +3,7 @@ package dev.tutti.replication.snapshot;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.Role.Grant;
+import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import java.util.List;
@@ -20,7 +21,14 @@ public final class SnapshotProtocol {
 
     private SnapshotProtocol() {}
 
-    public record Catalog(List<Table> tables, List<Keyspace> keyspaces, List<Role> roles) {}
+    public record Catalog(List<Table> tables, List<Keyspace> keyspaces, List<Role> roles) {
+        public Catalog raiseTimestampFloors(Map<Integer, Long> floorsByTableId) {
+            List<Table> raised = tables.stream()
+                    .map(table -> table.raiseTimestampFloor(floorsByTableId.getOrDefault(table.id(), Long.MIN_VALUE)))
+                    .toList();
+            return new Catalog(raised, keyspaces, roles);
+        }
+    }
 
     public record Role(String name, @Nullable String passwordHash, boolean isSuperuser, List<Grant> grants) {}
 
@@ -29,10 +37,29 @@ public final class SnapshotProtocol {
 
     public record UserType(String name, List<TypeMetadata.Field> fields) {}
 
-    /** @param id and the ids of columns are those of the cluster that the snapshot was taken from */
-    public record Table(int id, String keyspace, String name, List<ColumnMetadata> columns, TableOptions options) {
+    /**
+     * @param id and the ids of columns are those of the cluster that the snapshot was taken from
+     * @param timestampFloorMicros the highest timestamp that the table refused, since it may have purged its deletes
+     */
+    public record Table(
+            int id,
+            String keyspace,
+            String name,
+            List<ColumnMetadata> columns,
+            TableOptions options,
+            List<ColumnDrop> columnDrops,
+            long timestampFloorMicros) {
         public String getQualifiedName() {
             return keyspace + "." + name;
+        }
+
+        public Table withName(String newKeyspace, String newName) {
+            return new Table(id, newKeyspace, newName, columns, options, columnDrops, timestampFloorMicros);
+        }
+
+        public Table raiseTimestampFloor(long floorMicros) {
+            return new Table(
+                    id, keyspace, name, columns, options, columnDrops, Math.max(timestampFloorMicros, floorMicros));
         }
     }
 
@@ -43,14 +70,26 @@ public final class SnapshotProtocol {
     public record KeyspaceRanges(String keyspace, byte[] rangeBits) {}
 
     /** Asks which replicas should save the ranges, other than the nodes at excludedAddresses. */
-    public record PlanRequest(List<KeyspaceRanges> ranges, List<String> excludedAddresses) {}
+    public record PlanRequest(List<Table> tables, List<KeyspaceRanges> ranges, List<String> excludedAddresses) {}
 
     public record Assignment(String address, List<KeyspaceRanges> ranges) {}
 
-    public record Plan(List<Assignment> assignments) {}
+    /** An epoch that was the latest at some time after the snapshot began, and a node that has it. */
+    public record ConfirmedEpoch(long epoch, String address) {}
 
-    /** Makes a node link the files that hold the ranges of those of tables that are in their keyspaces. */
-    public record CaptureRequest(String directory, List<Table> tables, List<KeyspaceRanges> ranges) {}
+    public record Plan(ConfirmedEpoch epoch, List<Assignment> assignments) {}
+
+    /**
+     * Makes a node link the files that hold the ranges of those of tables that are in their keyspaces.
+     *
+     * @param excludesOtherTables whether files that also hold other tables are rewritten without them
+     */
+    public record CaptureRequest(
+            String directory,
+            ConfirmedEpoch epoch,
+            List<Table> tables,
+            List<KeyspaceRanges> ranges,
+            boolean excludesOtherTables) {}
 
     /**
      * What one shard of the node at address captured.
@@ -62,24 +101,48 @@ public final class SnapshotProtocol {
 
     public record Capture(List<Part> parts) {}
 
-    /** Makes the node that captured a part copy it for a few seconds. */
-    public record CopyRequest(String directory, String partName) {}
+    /**
+     * How far a part is copied and verified.
+     *
+     * @param fileIndex the files below it are done
+     * @param verifiedBytes of the snapshot's file at fileIndex
+     * @param isCopied whether this command had that file copied, rather than found it in the snapshot
+     */
+    public record CopyPosition(int fileIndex, long verifiedBytes, boolean isCopied) {
+        public static final CopyPosition START = new CopyPosition(0, 0, false);
+    }
+
+    /** Makes the node that captured a part copy it for a few seconds. Any node can verify a part that is copied. */
+    public record CopyRequest(String directory, String partName, CopyPosition position) {}
 
     /** @param copiedBytes what this request copied */
-    public record CopyProgress(long copiedBytes, boolean isComplete) {}
+    public record CopyProgress(long copiedBytes, boolean isComplete, CopyPosition position) {}
 
     /** @param snapshotId marks the tables of this restore until it is complete */
     public record RestoreRequest(String snapshotId, Catalog catalog) {}
 
     /**
+     * A table that a restore has created.
+     *
+     * @param table the snapshot's, under its new name
+     * @param tableId in the restoring cluster, so that a dropped or truncated table is never taken for it
+     */
+    public record RestoreTarget(String snapshotId, Table table, int tableId) {}
+
+    /**
+     * @param targets in the order of the catalog's tables
      * @param restoredRangeCounts by qualified table name, how many of the snapshot's ranges, from the first, are restored.
      *     It is {@link #ALL_RANGES} once the restore writes no more rows to any table.
+     * @param warnings name the rights that are not restored, and the keyspaces that have too few nodes
      */
-    public record RestoreProgress(Map<String, Integer> restoredRangeCounts) {
+    public record RestoreProgress(
+            List<RestoreTarget> targets, Map<String, Integer> restoredRangeCounts, List<String> warnings) {
         public static final int ALL_RANGES = Integer.MAX_VALUE;
     }
 
-    public record ProgressRequest(String snapshotId, Table table, int restoredRangeCount) {}
+    public record ProgressRequest(RestoreTarget target, int restoredRangeCount) {}
+
+    public record CompletionRequest(List<RestoreTarget> targets) {}
 
     /**
      * Makes any node restore some ranges of a part for a few seconds.
@@ -87,16 +150,11 @@ public final class SnapshotProtocol {
      * @param afterKey null at first; then the {@link ImportProgress#lastKey} of the previous request
      */
     public record PartImportRequest(
-            String snapshotId,
-            String directory,
-            String partName,
-            Table table,
-            byte[] rangeBits,
-            byte @Nullable [] afterKey) {}
+            RestoreTarget target, String directory, String partName, byte[] rangeBits, byte @Nullable [] afterKey) {}
 
     /** @param lastKey the last partition that is restored; null if none remains */
     public record ImportProgress(long rowCount, byte @Nullable [] lastKey) {}
 
-    /** @param partitions serialized mutations of table: a page of a snapshot of format version 1 */
-    public record PageImportRequest(String snapshotId, Table table, byte[] partitions) {}
+    /** @param partitions serialized mutations of the table: a page of a snapshot of format version 1 */
+    public record PageImportRequest(RestoreTarget target, byte[] partitions) {}
 }

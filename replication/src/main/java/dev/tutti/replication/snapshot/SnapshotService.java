@@ -15,6 +15,7 @@ import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ConfirmedEpoch;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
@@ -76,8 +77,13 @@ public final class SnapshotService {
         });
     }
 
-    public Source describeSource() {
-        ClusterMetadata metadata = cluster.getMetadata();
+    /** Returns the latest schema and roles, also if this node had not heard of them. */
+    public CompletableFuture<Source> describeSource() {
+        return LatestMetadata.fetchLatest(cluster).thenApply(this::createSource);
+    }
+
+    private Source createSource(ClusterMetadata metadata) {
+        long nowMicros = firstLoop.getClock().getWallMicros();
         var keyspaces = new ArrayList<Keyspace>();
         var tables = new ArrayList<Table>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
@@ -87,7 +93,14 @@ public final class SnapshotService {
                             .toList();
             keyspaces.add(new Keyspace(keyspace.name(), keyspace.replication(), types));
             for (TableMetadata table : metadata.getTables(keyspace.id())) {
-                tables.add(new Table(table.id(), keyspace.name(), table.name(), table.columns(), table.options()));
+                tables.add(new Table(
+                        table.id(),
+                        keyspace.name(),
+                        table.name(),
+                        table.columns(),
+                        table.options(),
+                        table.columnDrops(),
+                        table.gracePolicy().getRefusalHorizonMicros(nowMicros)));
             }
         }
         List<Role> roles = metadata.getRoles().stream()
@@ -99,30 +112,43 @@ public final class SnapshotService {
                 new Catalog(tables, keyspaces, roles));
     }
 
-    public Plan createPlan(PlanRequest request) {
-        return SnapshotPlanner.createPlan(
-                cluster.getMetadata(),
-                request.ranges(),
-                node -> cluster.getNodeStatus(node.id()) != NodeStatus.DOWN
-                        && !request.excludedAddresses().contains(node.address()));
+    public CompletableFuture<Plan> createPlan(PlanRequest request) {
+        return LatestMetadata.fetchLatest(cluster).thenApply(metadata -> {
+            request.tables().stream()
+                    .filter(table -> request.ranges().stream()
+                            .anyMatch(ranges -> ranges.keyspace().equals(table.keyspace())))
+                    .forEach(table -> SnapshotPlanner.requireTable(metadata, table));
+            String address = metadata.requireNode(cluster.getLocalNodeId()).address();
+            return new Plan(
+                    new ConfirmedEpoch(metadata.getEpoch(), address),
+                    SnapshotPlanner.assignRanges(
+                            metadata,
+                            request.ranges(),
+                            node -> cluster.getNodeStatus(node.id()) != NodeStatus.DOWN
+                                    && !request.excludedAddresses().contains(node.address())));
+        });
     }
 
     /** Captures one part per shard that has some of the ranges. */
     public CompletableFuture<Capture> capture(CaptureRequest request) {
-        return openDirectory(request.directory()).thenCompose(_ -> {
-            var parts = new ArrayList<CompletableFuture<Part>>();
-            for (ShardContext shard : shards) {
-                List<KeyspaceRanges> selection = request.ranges().stream()
-                        .map(ranges -> selectRanges(shard, ranges))
-                        .filter(ranges -> ranges.rangeBits().length > 0)
-                        .toList();
-                if (!selection.isEmpty()) {
-                    parts.add(Futures.callOn(
-                            shard.loop(), () -> new ShardCapture(shard, links, request.tables(), selection).capture()));
-                }
-            }
-            return Futures.collect(parts).thenApply(Capture::new);
-        });
+        // At an earlier epoch, this node may take itself for a replica of ranges that have moved away.
+        ConfirmedEpoch epoch = request.epoch();
+        return openDirectory(request.directory())
+                .thenCompose(_ -> cluster.fetchEpoch(epoch.epoch(), epoch.address()))
+                .thenCompose(_ -> {
+                    var parts = new ArrayList<CompletableFuture<Part>>();
+                    for (ShardContext shard : shards) {
+                        List<KeyspaceRanges> selection = request.ranges().stream()
+                                .map(ranges -> selectRanges(shard, ranges))
+                                .filter(ranges -> ranges.rangeBits().length > 0)
+                                .toList();
+                        if (!selection.isEmpty()) {
+                            parts.add(Futures.callOn(
+                                    shard.loop(), () -> new ShardCapture(shard, links, request, selection).capture()));
+                        }
+                    }
+                    return Futures.collect(parts).thenApply(Capture::new);
+                });
     }
 
     private KeyspaceRanges selectRanges(ShardContext shard, KeyspaceRanges ranges) {
@@ -146,7 +172,7 @@ public final class SnapshotService {
                             CompletableFuture<CopyProgress> progress = lastCopies
                                     .get(shardIndex)
                                     .handle((_, _) -> directory)
-                                    .thenCompose(_ -> copyForOneStep(shard, directory, request.partName()));
+                                    .thenCompose(_ -> copyForOneStep(shard, directory, request));
                             lastCopies.set(shardIndex, progress);
                             return progress;
                         },
@@ -154,8 +180,8 @@ public final class SnapshotService {
     }
 
     private CompletableFuture<CopyProgress> copyForOneStep(
-            ShardContext shard, SnapshotDirectory directory, String partName) {
-        var copy = new PartCopy(fileSystem, links, directory, partName);
+            ShardContext shard, SnapshotDirectory directory, CopyRequest request) {
+        var copy = new PartCopy(fileSystem, links, directory, request.partName(), request.position());
         long startNanos = shard.getMonotonicNanos();
         CompletableFuture<Void> step = Futures.repeatWhile(
                 shard.loop(),

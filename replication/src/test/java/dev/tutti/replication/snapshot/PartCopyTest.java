@@ -12,6 +12,8 @@ import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.simulation.SimulatedMachine;
 import dev.tutti.core.simulation.Simulation;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.file.FileOptions;
@@ -23,6 +25,7 @@ import dev.tutti.storage.snapshot.SavedView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -36,6 +39,7 @@ final class PartCopyTest {
     private static final Path DATA_DIRECTORY = Path.of("/data");
     private static final String PART_NAME = "0-1";
     private static final String FILE_NAME = "a.sst";
+    private static final Path SAVED_FILE = DIRECTORY.getFileDirectory().resolve(FILE_NAME);
     private static final int MIB = 1 << 20;
 
     private final Simulation simulation = new Simulation(1);
@@ -86,7 +90,9 @@ final class PartCopyTest {
 
         // The copy is interrupted after every second slice.
         assertThatThrownBy(() -> {
-                    for (PartCopy copy = createCopy(); copy.copySlice(); copy = createCopy()) {
+                    for (PartCopy copy = createCopy();
+                            copy.copySlice();
+                            copy = createCopy(copy.getProgress().position())) {
                         copy.copySlice();
                     }
                 })
@@ -113,7 +119,56 @@ final class PartCopyTest {
                 .isEqualTo(content);
         assertThat(SavedView.read(fileSystem, DIRECTORY.getPart(PART_NAME)).fileNames())
                 .containsExactly(FILE_NAME);
-        assertThat(createCopy().copySlice()).isFalse();
+        assertThat(runCopy().copiedBytes()).isZero();
+    }
+
+    @Test
+    void copiesNothingOfIntactFileThatTheSnapshotHas() throws IOException {
+        fileSystem.replaceAtomically(SAVED_FILE, content);
+
+        assertThat(runCopy().copiedBytes()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.2, 0.5, 0.99, 1})
+    void replacesFileWithFlippedBitThatTheSnapshotHas(double relativeOffset) throws IOException {
+        byte[] damaged = content.clone();
+        damaged[(int) (relativeOffset * (content.length - 1))] ^= 1;
+        fileSystem.replaceAtomically(SAVED_FILE, damaged);
+
+        runCopy();
+
+        assertThat(fileSystem.readAllBytes(SAVED_FILE)).isEqualTo(content);
+    }
+
+    @Test
+    void replacesEmptyFileThatTheSnapshotHas() throws IOException {
+        fileSystem.replaceAtomically(SAVED_FILE, Bytes.EMPTY);
+
+        runCopy();
+
+        assertThat(fileSystem.readAllBytes(SAVED_FILE)).isEqualTo(content);
+    }
+
+    @Test
+    void refusesSavedPartWhoseFileWasDeleted() throws IOException {
+        runCopy();
+        fileSystem.delete(SAVED_FILE);
+
+        assertThatThrownBy(this::runCopy).hasMessageContaining(FILE_NAME + " is unusable");
+    }
+
+    @Test
+    void linksAndCountsFileOnceThatHasTwoEntries() throws IOException {
+        Manifest single = links.usePart(PART_NAME).manifest();
+        var ranges = new BitSet();
+        ranges.set(0, 8);
+        var view = new SavedView(single.adoptFiles(single, ranges, id -> id + 1), List.of(FILE_NAME, FILE_NAME));
+        Path path = links.getPath(PART_NAME, FILE_NAME);
+
+        links.linkPart("0-2", new CapturedView(view, List.of(path, path)));
+
+        assertThat(links.usePart("0-2").getSizeBytes()).isEqualTo(content.length);
     }
 
     @Test
@@ -132,6 +187,25 @@ final class PartCopyTest {
     }
 
     private PartCopy createCopy() {
-        return new PartCopy(fileSystem, links, DIRECTORY, PART_NAME);
+        return createCopy(CopyPosition.START);
+    }
+
+    private PartCopy createCopy(CopyPosition position) {
+        return new PartCopy(fileSystem, links, DIRECTORY, PART_NAME, position);
+    }
+
+    /** Uses a new instance for every two slices, as requests do. */
+    private CopyProgress runCopy() throws IOException {
+        var total = new CopyProgress(0, false, CopyPosition.START);
+        while (!total.isComplete()) {
+            try (PartCopy copy = createCopy(total.position())) {
+                if (copy.copySlice()) {
+                    copy.copySlice();
+                }
+                CopyProgress step = copy.getProgress();
+                total = new CopyProgress(total.copiedBytes() + step.copiedBytes(), step.isComplete(), step.position());
+            }
+        }
+        return total;
     }
 }

@@ -106,12 +106,9 @@ final class AdminRoutes {
         Supplier<RestoreService> restores = () -> target.getDataNode().getRestores();
         return List.of(
                 Route.ofEndpoint(
-                        AdminEndpoint.SNAPSHOT_SOURCE,
-                        _ -> CompletableFuture.completedFuture(snapshots.get().describeSource())),
+                        AdminEndpoint.SNAPSHOT_SOURCE, _ -> snapshots.get().describeSource()),
                 Route.ofEndpoint(
-                        AdminEndpoint.PLAN_SNAPSHOT,
-                        request -> CompletableFuture.completedFuture(
-                                snapshots.get().createPlan(request))),
+                        AdminEndpoint.PLAN_SNAPSHOT, request -> snapshots.get().createPlan(request)),
                 createLoggedRoute(
                         AdminEndpoint.CAPTURE_SNAPSHOT,
                         request -> snapshots.get().capture(request)),

@@ -2,6 +2,7 @@ package dev.tutti.server.api;
 
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.ImportProgress;
@@ -101,8 +102,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             createCommand("restore/page", PageImportRequest.class);
     public static final AdminEndpoint<ProgressRequest, Empty> RECORD_RESTORE_PROGRESS =
             createCommand("restore/progress", ProgressRequest.class);
-    public static final AdminEndpoint<RestoreRequest, Empty> COMPLETE_RESTORE =
-            createCommand("restore/complete", RestoreRequest.class);
+    public static final AdminEndpoint<CompletionRequest, Empty> COMPLETE_RESTORE =
+            createCommand("restore/complete", CompletionRequest.class);
 
     /** The operator's override: this node's disk counts as current although no peer can confirm that. */
     public static final AdminEndpoint<Empty, Empty> TRUST_DISK = createCommand("trust-disk", Empty.class);

@@ -4,31 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.ReadCommand;
-import dev.tutti.core.data.ReadResult;
-import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.RpcException;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
-import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
-import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
-import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
-import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
-import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
-import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
-import dev.tutti.simulator.model.Atom;
-import dev.tutti.simulator.model.RowCodec;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.storage.snapshot.SavedView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,32 +27,15 @@ import org.junit.jupiter.api.Test;
 
 /** One replica saves all ranges to its own disk, and restores them under other table names. */
 class SnapshotCaptureTest {
-    private static final SnapshotDirectory DIRECTORY = new SnapshotDirectory(Path.of("/backup"));
-    private static final String SNAPSHOT_ID = "1";
-
     private final Scenario scenario = new Scenario(1, 3, 3);
     private final SimulatedNode first = scenario.getNode(0);
     private final SimulatedNode second = scenario.getNode(1);
     private final SimulatedNode saver = scenario.getNode(2);
     private final PartitionKey key = scenario.createKey(0);
-    private final Catalog catalog =
-            saver.getDataNode().getSnapshots().describeSource().catalog();
-    private final RestoreRequest restore = new RestoreRequest(
-            SNAPSHOT_ID,
-            new Catalog(
-                    catalog.tables().stream()
-                            .map(table -> new Table(
-                                    table.id(), table.keyspace(), table.name() + "2", table.columns(), table.options()))
-                            .toList(),
-                    List.of(),
-                    List.of()));
+    private final SnapshotDriver driver = new SnapshotDriver(scenario, saver);
 
     @BeforeEach
-    void createDirectory() throws IOException {
-        FileSystem fileSystem = saver.getProcess().getFileSystem();
-        fileSystem.createDirectories(DIRECTORY.getFileDirectory());
-        fileSystem.createDirectories(DIRECTORY.getPartDirectory());
-        fileSystem.replaceAtomically(DIRECTORY.getIncompleteManifest(), new byte[1]);
+    void writeRows() {
         scenario.writeToAll(key, scenario.createValue(0, 1), scenario.createValue(1, 2));
     }
 
@@ -71,7 +45,7 @@ class SnapshotCaptureTest {
         scenario.writeOnlyTo(List.of(first, second), key, scenario.createValue(0, 3), scenario.createDelete(1));
         first.getMachine().losePower();
 
-        CompletableFuture<Capture> capture = startCapture();
+        CompletableFuture<Capture> capture = driver.startCapture();
         scenario.simulation.runFor(Duration.ofMillis(300));
         scenario.resumeRepair();
 
@@ -83,7 +57,7 @@ class SnapshotCaptureTest {
         first.getMachine().losePower();
         second.getMachine().losePower();
 
-        CompletableFuture<Capture> capture = startCapture();
+        CompletableFuture<Capture> capture = driver.startCapture();
         scenario.simulation.runUntil(capture::isDone);
 
         assertThat(capture.exceptionNow()).hasMessageContaining("majority");
@@ -91,7 +65,7 @@ class SnapshotCaptureTest {
 
     @Test
     void linksOutlastCompactionAndPowerLossAndAreDeletedAfterTheCopy() {
-        Capture capture = scenario.simulation.await(startCapture());
+        Capture capture = scenario.simulation.await(driver.startCapture());
         scenario.writeToAll(key, scenario.createValue(0, 4), scenario.createDelete(1));
         scenario.purge();
         scenario.restart(saver);
@@ -105,7 +79,7 @@ class SnapshotCaptureTest {
     @Test
     void failsIfTableIsTruncatedMeanwhile() {
         scenario.pauseRepair();
-        CompletableFuture<Capture> capture = startCapture();
+        CompletableFuture<Capture> capture = driver.startCapture();
         scenario.cluster.apply(
                 new SchemaChange.TruncateTable(SimulatedCluster.KEYSPACE, SimulatedCluster.TABLES.getFirst()));
         scenario.resumeRepair();
@@ -116,74 +90,108 @@ class SnapshotCaptureTest {
 
     @Test
     void restoreCanBeRepeatedAfterEachStepOfItsCompletion() {
-        List<Table> tables = restore.catalog().tables();
-        beginRestore();
+        List<Table> tables = driver.restore.catalog().tables();
+        RestoreProgress progress = driver.beginRestore();
         for (int stepCount = 1; stepCount < 2 * tables.size(); stepCount++) {
             long epoch = saver.getMetadata().getEpoch();
             int expectedStepCount = stepCount;
-            var _ = saver.call(node -> node.getRestores().completeRestore(restore));
+            var _ = SnapshotDriver.startCompletion(saver, progress);
             scenario.simulation.runUntil(() -> saver.getMetadata().getEpoch() >= epoch + expectedStepCount);
             scenario.restart(saver);
             scenario.converge();
 
-            assertThat(beginRestore().restoredRangeCounts()).hasSameSizeAs(tables);
+            assertThat(driver.beginRestore().restoredRangeCounts()).hasSameSizeAs(tables);
         }
-        assertThat(beginRestore().restoredRangeCounts().values()).containsOnly(RestoreProgress.ALL_RANGES);
+        assertThat(driver.beginRestore().restoredRangeCounts().values()).containsOnly(RestoreProgress.ALL_RANGES);
         assertThat(scenario.cluster.getTable(tables.getFirst().name()).options())
                 .isEqualTo(tables.getFirst().options());
 
-        scenario.simulation.await(saver.call(node -> node.getRestores().completeRestore(restore)));
+        scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
 
         tables.forEach(table ->
                 assertThat(scenario.cluster.getTable(table.name()).options()).isEqualTo(table.options()));
     }
 
-    private CompletableFuture<Capture> startCapture() {
-        var ranges = new BitSet();
-        ranges.set(0, saver.getMetadata().getRangeCount());
-        var request = new CaptureRequest(
-                DIRECTORY.root().toString(),
-                catalog.tables(),
-                List.of(new KeyspaceRanges(SimulatedCluster.KEYSPACE, ranges.toByteArray())));
-        return saver.call(node -> node.getSnapshots().capture(request));
+    @Test
+    void failsIfColumnIsDroppedMeanwhile() {
+        scenario.cluster.apply(new SchemaChange.DropColumns(
+                SimulatedCluster.KEYSPACE, SimulatedCluster.TABLES.getFirst(), List.of("second"), false));
+
+        assertThat(driver.awaitFailure(driver.startCapture())).hasMessageContaining("column second");
     }
 
-    private RestoreProgress beginRestore() {
-        return scenario.simulation.await(saver.call(node -> node.getRestores().beginRestore(restore)));
+    @Test
+    void describesNoSchemaThatTheAcceptorsHaveNotConfirmed() {
+        scenario.isolateNode(saver);
+        SchemaChange creation = scenario.cluster.createTableChange("plays");
+        scenario.simulation.await(first.call(node -> node.getCluster().propose(creation)));
+
+        assertThat(driver.awaitFailure(saver.call(node -> node.getSnapshots().describeSource())))
+                .hasMessageContaining("cannot confirm");
+        var request = new PlanRequest(driver.catalog.tables(), SnapshotDriver.listRanges(saver), List.of());
+        assertThat(driver.awaitFailure(saver.call(node -> node.getSnapshots().createPlan(request))))
+                .hasMessageContaining("cannot confirm");
+
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+        assertThat(new SnapshotDriver(scenario, saver).catalog.tables())
+                .extracting(Table::name)
+                .contains("plays");
+    }
+
+    @Test
+    void onlyReplicaCapturesNothingBeforeItHasTheEpochOfThePlan() {
+        var singleCopy = new Scenario(1, 3, 1);
+        SimulatedNode owner = singleCopy.getNode(2);
+        var ownerDriver = new SnapshotDriver(singleCopy, owner);
+        singleCopy.isolateNode(owner);
+        SchemaChange creation = singleCopy.cluster.createTableChange("plays");
+        singleCopy.simulation.await(
+                singleCopy.getNode(0).call(node -> node.getCluster().propose(creation)));
+
+        assertThat(ownerDriver.awaitFailure(
+                        ownerDriver.startCapture(SnapshotDriver.getEpoch(singleCopy.getNode(0)), false)))
+                .isInstanceOf(RpcException.class);
+    }
+
+    @Test
+    void capturesOneOfTwoCopiesWhileTheOtherIsDown() {
+        var twoCopies = new Scenario(1, 3, 2);
+        var survivorDriver = new SnapshotDriver(twoCopies, twoCopies.getNode(0));
+        twoCopies.getNode(2).getMachine().losePower();
+
+        assertThat(survivorDriver.saveParts().parts()).isNotEmpty();
+    }
+
+    @Test
+    void savesNoRowsOfOtherTablesOnRequest() throws IOException {
+        scenario.writeToAll(scenario.createKey(1, 0), scenario.createValue(0, 9));
+        scenario.writeToAll(key, scenario.createDelete(1));
+
+        Capture capture = scenario.simulation.await(driver.startCapture(SnapshotDriver.getEpoch(saver), true));
+
+        assertThat(copyAndRestore(capture)).containsExactly(1);
+        FileSystem fileSystem = saver.getProcess().getFileSystem();
+        var savedTableIds = new HashSet<Integer>();
+        for (Part part : capture.parts()) {
+            SavedView view = SavedView.read(fileSystem, SnapshotDriver.DIRECTORY.getPart(part.name()));
+            for (int index = 0; index < view.fileNames().size(); index++) {
+                Path path = SnapshotDriver.DIRECTORY
+                        .getFileDirectory()
+                        .resolve(view.fileNames().get(index));
+                view.openFile(fileSystem, path, index)
+                        .getSummary()
+                        .tables()
+                        .forEach(table -> savedTableIds.add(table.tableId()));
+            }
+        }
+        assertThat(savedTableIds).containsExactly(key.tableId());
     }
 
     /** Returns the restored values of key. */
     private List<Integer> copyAndRestore(Capture capture) {
-        String root = DIRECTORY.root().toString();
-        Table table = restore.catalog().tables().getFirst();
-        beginRestore();
-        for (Part part : capture.parts()) {
-            var request = new PartImportRequest(
-                    SNAPSHOT_ID,
-                    root,
-                    part.name(),
-                    table,
-                    part.ranges().getFirst().rangeBits(),
-                    null);
-            assertThat(scenario.simulation
-                            .await(saver.call(node -> node.getSnapshots().copy(new CopyRequest(root, part.name()))))
-                            .isComplete())
-                    .isTrue();
-            assertThat(scenario.simulation
-                            .await(saver.call(node -> node.getRestores().importPart(request)))
-                            .lastKey())
-                    .isNull();
-        }
-        var command = new ReadCommand(
-                Workload.createKey(scenario.cluster.getTable(table.name()).id(), 0),
-                List.of(RowSlice.ALL),
-                false,
-                10,
-                0);
-        var result = (ReadResult) scenario.<ReadResult>callDataService(
-                saver, (service, callback) -> service.read(command, ConsistencyLevel.QUORUM, callback));
-        return RowCodec.decodeLiveAtoms(result.rows(), 0).stream()
-                .map(Atom::value)
-                .toList();
+        RestoreTarget target = driver.beginRestore().targets().getFirst();
+        driver.importParts(driver.copyParts(capture), target);
+        return driver.readValues(target, ConsistencyLevel.QUORUM);
     }
 }

@@ -18,16 +18,17 @@ import java.util.stream.Collectors;
  * space. The links that engines share after a change of the shard count do not count. Thread-safe.
  */
 final class LinkedFiles {
-    private final Map<Path, Set<UUID>> uniqueIdsByDirectory = new ConcurrentHashMap<>();
+    /** After several changes of the shard count, one engine can have several links to a file. */
+    private final Map<Path, Map<UUID, Long>> linkCountsByDirectory = new ConcurrentHashMap<>();
 
     /** Returns the ids of such files among all files of the engine in engineDirectory. Blocks. */
     Set<Long> findIds(Path engineDirectory, List<LiveFile> files) throws IOException {
-        uniqueIdsByDirectory.put(
+        linkCountsByDirectory.put(
                 engineDirectory,
                 files.stream()
                         .map(source -> source.file().getUniqueId())
                         .filter(Objects::nonNull)
-                        .collect(Collectors.toSet()));
+                        .collect(Collectors.groupingBy(uniqueId -> uniqueId, Collectors.counting())));
         var linkedIds = new HashSet<Long>();
         for (LiveFile source : files) {
             if (isLinked(source.file())) {
@@ -42,8 +43,8 @@ final class LinkedFiles {
         UUID uniqueId = file.getUniqueId();
         return uniqueId != null
                 && file.countLinks()
-                        > uniqueIdsByDirectory.values().stream()
-                                .filter(uniqueIds -> uniqueIds.contains(uniqueId))
-                                .count();
+                        > linkCountsByDirectory.values().stream()
+                                .mapToLong(linkCounts -> linkCounts.getOrDefault(uniqueId, 0L))
+                                .sum();
     }
 }

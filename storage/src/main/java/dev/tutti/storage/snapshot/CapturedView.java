@@ -34,10 +34,13 @@ public record CapturedView(SavedView view, List<Path> paths) {
                 .filter(id -> !filesById.containsKey(id))
                 .collect(Collectors.toSet()));
         List<Long> ids = selected.files().stream().map(Manifest.FileEntry::id).toList();
-        List<String> names = ids.stream()
-                .map(id -> {
-                    UUID uniqueId = Objects.requireNonNull(filesById.get(id)).getUniqueId();
-                    return (uniqueId == null ? namePrefix + "-" + id : uniqueId) + ".sst";
+        List<String> names = selected.files().stream()
+                .map(entry -> {
+                    UUID uniqueId =
+                            Objects.requireNonNull(filesById.get(entry.id())).getUniqueId();
+                    // A damaged file must not stand in for another replica's intact copy, which has the same uniqueId.
+                    boolean isShared = uniqueId != null && entry.damagedBlocks().isEmpty();
+                    return (isShared ? uniqueId : namePrefix + "-" + entry.id()) + ".sst";
                 })
                 .toList();
         return new CapturedView(

@@ -9,7 +9,12 @@ import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.SortedFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Some of an engine's sorted files at one moment, with what hides parts of them. It can be read without the engine.
@@ -39,9 +44,32 @@ public record SavedView(Manifest manifest, List<String> fileNames) {
         return manifest.files().get(fileIndex).open(FileStore.createReadOnly(path, fileSystem, settings, _ -> path));
     }
 
+    /** Counts a file once, although it may have several entries. */
     public long getSizeBytes() {
-        return manifest.files().stream()
-                .mapToLong(Manifest.FileEntry::sizeBytes)
+        return IntStream.range(0, fileNames.size())
+                .filter(index -> fileNames.indexOf(fileNames.get(index)) == index)
+                .mapToLong(index -> manifest.files().get(index).sizeBytes())
                 .sum();
+    }
+
+    SavedView selectFiles(LongPredicate isSelectedId) {
+        var names = new ArrayList<String>();
+        var removedIds = new HashSet<Long>();
+        for (int index = 0; index < fileNames.size(); index++) {
+            long id = manifest.files().get(index).id();
+            if (isSelectedId.test(id)) {
+                names.add(fileNames.get(index));
+            } else {
+                removedIds.add(id);
+            }
+        }
+        return new SavedView(manifest.removeFiles(removedIds), names);
+    }
+
+    /** Adds a file to which none of the discards applies. */
+    SavedView addFile(SortedFile file, String name) {
+        return new SavedView(
+                manifest.addFiles(List.of(file), manifest.discardSequence(), _ -> 0),
+                Stream.concat(fileNames.stream(), Stream.of(name)).toList());
     }
 }

@@ -9,6 +9,7 @@ import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.read.ScanService;
 import dev.tutti.storage.rows.KeySelection;
 import java.io.Closeable;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The open files of a {@link SavedView}. Methods block; use it from one thread at a time. */
 public final class SavedViewReader implements Closeable {
@@ -45,6 +48,16 @@ public final class SavedViewReader implements Closeable {
 
     public int getRangeCount() {
         return settings.rangeCount();
+    }
+
+    /** Returns the ids of the files that hold a table outside tableIds. Does not block. */
+    Set<Long> findFilesWithOtherTables(Set<Integer> tableIds) {
+        return files.stream()
+                .map(LiveFile::file)
+                .filter(file ->
+                        file.getSummary().tables().stream().anyMatch(table -> !tableIds.contains(table.tableId())))
+                .map(SortedFile::getId)
+                .collect(Collectors.toSet());
     }
 
     /** The scanner is valid until this reader is closed. Does not block. */

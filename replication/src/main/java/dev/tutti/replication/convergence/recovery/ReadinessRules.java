@@ -56,9 +56,15 @@ public final class ReadinessRules {
         long coveredCount = Arrays.stream(current)
                 .filter(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredStamp))
                 .count();
+        // Exactly half of the replicas intersect every majority too. The others are awaited only while they can answer.
+        boolean isSufficient = coveredCount > current.length / 2
+                || (coveredCount >= replica.getReplicaSet().getIntersectionCount()
+                        && replica.getLinks().stream()
+                                .filter(link -> link.peer.isReachable() && link.isReportedAs(SourceFlags.READABLE))
+                                .allMatch(link -> isCovered(replica, link.peer.nodeId, requiredStamp)));
         return replica.getPhase() == Phase.WHOLE
                 && replica.getReadReadiness() != ReadReadiness.NOT_READY
-                && (coveredCount > current.length / 2 || replica.getCompleteStamp() >= requiredStamp);
+                && (isSufficient || replica.getCompleteStamp() >= requiredStamp);
     }
 
     /** Returns whether QUORUM reads fail until the replica is ready, because too few others answer. */

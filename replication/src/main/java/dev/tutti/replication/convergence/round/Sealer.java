@@ -8,6 +8,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Holds a shard's seal: the stamp at or below which it admits no more writes. Confined to the shard's event loop. */
@@ -44,6 +45,11 @@ public final class Sealer {
                 .mapToLong(SealState::seal)
                 .max()
                 .ifPresent(seal -> state.putRecord(SEAL, new SealState(seal, floors)));
+    }
+
+    /** Returns the floors in the state of a storage checkpoint. */
+    public static List<PurgeRules.TimestampFloor> decodeTimestampFloors(Map<String, byte[]> state) {
+        return SEAL.findRecord(state).map(SealState::timestampFloors).orElse(List.of());
     }
 
     public long getSeal() {

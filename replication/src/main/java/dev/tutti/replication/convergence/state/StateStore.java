@@ -23,6 +23,11 @@ public final class StateStore {
         String getStorageKey() {
             return "convergence/" + name;
         }
+
+        /** Returns the record in the state of a storage checkpoint. */
+        public Optional<T> findRecord(Map<String, byte[]> state) {
+            return Optional.ofNullable(state.get(getStorageKey())).map(value -> Cbor.decode(value, type));
+        }
     }
 
     /** @param rows see {@link #describeWitness}; null in data directory version 1, whose witnesses are ignored */
