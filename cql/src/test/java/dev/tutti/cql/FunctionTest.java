@@ -75,4 +75,19 @@ class FunctionTest {
     private long getWallMillis() {
         return TimeUnit.MICROSECONDS.toMillis(node.loop.getClock().getWallMicros());
     }
+
+    @ParameterizedTest
+    @CsvSource({
+        "minTimeuuid('0001-01-01')",
+        "maxTimeuuid('9000-01-01')",
+        "minTimeuuid(9223372036854775807)",
+        "toDate(9223372036854775807)"
+    })
+    void refusesInstantThatItsResultCannotHold(String call) {
+        client.run("CREATE TABLE t (k int PRIMARY KEY)", "INSERT INTO t (k) VALUES (0)");
+
+        assertThat(client.getError("SELECT " + call + " FROM t"))
+                .startsWith("INVALID")
+                .contains("outside the range");
+    }
 }

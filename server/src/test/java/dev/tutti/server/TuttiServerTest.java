@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
@@ -58,6 +59,22 @@ class TuttiServerTest {
                         Integer.toString(TestNetwork.findFreePort()),
                         "client.slow_request_threshold",
                         "0s"));
+    }
+
+    @Test
+    void isNotReadyWhileAShardIsStuck() throws IOException {
+        try (TuttiServer server = startServer();
+                AdminClient admin = createAdminClient()) {
+            waitUntil(admin::isReady);
+            var gate = new CompletableFuture<Boolean>();
+            server.getDataNode().getShard(1).loop().execute(gate::join);
+            try {
+                assertThat(admin.isReady()).isFalse();
+            } finally {
+                gate.complete(true);
+            }
+            waitUntil(admin::isReady);
+        }
     }
 
     @Test

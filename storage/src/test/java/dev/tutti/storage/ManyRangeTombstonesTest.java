@@ -2,14 +2,21 @@ package dev.tutti.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +55,29 @@ class ManyRangeTombstonesTest {
         fixture.await(fixture.engine.flush());
         fixture.await(fixture.engine.compact());
         assertThat(scanRegularKeys()).isEqualTo(expectedKeys);
+    }
+
+    /** Repaired tombstones are not in the result, whose size therefore does not bound them. */
+    @Test
+    void refusesReadThatWouldKeepTooManyOmittedTombstones() {
+        var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+        for (int index = 0; index < 9_000; index++) {
+            byte[] prefix = Arrays.copyOf(TestMutations.createRowKey(index), 2_000);
+            large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(prefix)), 1));
+        }
+        large.write(TestMutations.createInsert(KEY, 9_000, 1));
+        ReadCommand readAll = EngineFixture.createFullRead(KEY).withVisibility(List.of(), 1);
+        var readOne = new ReadCommand(KEY, List.of(TestMutations.createSlice(9_000, 9_001)), false, 1, 0)
+                .withVisibility(List.of(), 0, 1);
+        var listAll = readAll.selectPartition(new PartitionKey(KEY.tableId(), Long.MIN_VALUE, new byte[0]), 1);
+
+        assertThat(large.await(large.startRead(readAll)).oversizeBytes())
+                .isGreaterThan(ReadResultBuilder.MAX_ANSWER_BYTES);
+        assertThat(large.await(large.startRead(readOne)).rows()).isNotEmpty();
+        ReadResult listing = large.await(large.startListing(listAll, new ListingScope(EngineFixture.ALL_RANGES, 1)));
+        assertThat(RangeListing.decode(KEY.tableId(), listing))
+                .singleElement()
+                .matches(partition -> partition.result() == null);
     }
 
     private void write(Mutation mutation, Random random) {

@@ -27,6 +27,15 @@ public final class PartitionTombstones {
         rangeDeletions = RangeDeletions.NONE;
     }
 
+    long getPartitionDeletionTimestamp() {
+        return partitionDeletionTimestamp;
+    }
+
+    /** Returns about the stored size of the range tombstones that are kept, until the first regular row. */
+    long getRangeTombstoneBytes() {
+        return builder.getStoredBytes();
+    }
+
     /**
      * Records the current row if it is a partition or range tombstone.
      *

@@ -33,7 +33,11 @@ public final class RangeDeletions {
         private static final Comparator<Deletion> LATEST_FIRST =
                 (first, second) -> Long.compare(second.timestamp, first.timestamp);
 
+        /** What a stored tombstone takes beside its bounds. */
+        private static final int ATOM_BYTES = 24;
+
         private List<Deletion> deletions = new ArrayList<>();
+        private long storedBytes;
 
         /** Deletes slice up to and including timestamp. */
         public void add(RowSlice slice, long timestamp) {
@@ -42,9 +46,19 @@ public final class RangeDeletions {
             }
             // A queue's next tombstone usually replaces its last.
             if (!isEmpty() && timestamp >= deletions.getLast().timestamp && slice.contains(deletions.getLast().slice)) {
-                deletions.removeLast();
+                storedBytes -= measureTombstone(deletions.removeLast().slice);
             }
             deletions.add(new Deletion(slice, timestamp));
+            storedBytes += measureTombstone(slice);
+        }
+
+        private static int measureTombstone(RowSlice slice) {
+            return ATOM_BYTES + slice.start().length + slice.end().length;
+        }
+
+        /** Returns about the stored size of the tombstones that the builder keeps. */
+        long getStoredBytes() {
+            return storedBytes;
         }
 
         boolean isEmpty() {
@@ -52,6 +66,7 @@ public final class RangeDeletions {
         }
 
         void clear() {
+            storedBytes = 0;
             if (!isEmpty()) {
                 deletions = new ArrayList<>();
             }

@@ -113,9 +113,10 @@ public final class ReadResultBuilder {
      * @return false if the result exceeds {@link #MAX_ANSWER_BYTES}, in which case no further row may be added
      */
     public boolean addHeaderRow(RowCursor row) {
-        ReadAllowance.checkHeaderRow(++headerRowCount);
-        if (row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(row) || isHashedRangeTombstone(row)) {
-            appendRow(row);
+        ReadAllowance.checkHeaderRow(++headerRowCount, getRangeTombstoneBytes());
+        boolean affectsSlices = row.keyKind() != RowKeys.RANGE_TOMBSTONE || overlapsSlices(row);
+        if (affectsSlices || isHashedRangeTombstone(row)) {
+            appendRow(row, affectsSlices ? tombstones.visitRow(row) : tombstones.getPartitionDeletionTimestamp());
             headerLength = getSizeBytes();
             // A large static value must not end the read before its first regular row.
             omittedValueBytes = Math.min(omittedValueBytes, MAX_OMITTED_VALUE_BYTES - 1);
@@ -139,7 +140,7 @@ public final class ReadResultBuilder {
             return false;
         }
         long rowOffset = getSizeBytes();
-        if (appendRow(row)) {
+        if (appendRow(row, tombstones.visitRow(row))) {
             liveRowCount++;
         }
         if (getSizeBytes() == rowOffset) {
@@ -166,6 +167,11 @@ public final class ReadResultBuilder {
     /** Returns how many header rows were added, omitted ones included. */
     public int getHeaderRowCount() {
         return headerRowCount;
+    }
+
+    /** Returns about the stored size of the range tombstones that the header has made this builder keep, omitted or not. */
+    public long getRangeTombstoneBytes() {
+        return tombstones.getRangeTombstoneBytes();
     }
 
     public int getOmittedRowCount() {
@@ -247,14 +253,14 @@ public final class ReadResultBuilder {
     }
 
     /** Returns whether the row has a live atom. */
-    private boolean appendRow(RowCursor row) {
+    private boolean appendRow(RowCursor row, long rowDeletionTimestamp) {
+        deletionTimestamp = rowDeletionTimestamp;
         boolean isLive = appendVisibleAtoms(row);
         dropOutputIfOversize();
         return isLive;
     }
 
     private boolean appendVisibleAtoms(RowCursor row) {
-        deletionTimestamp = tombstones.visitRow(row);
         if (row.isFragment() || hasHiddenColumns || mayBePartial(row)) {
             return rewriteRow(row);
         }

@@ -64,11 +64,12 @@ public final class ReadAllowance {
         }
     }
 
-    /** Call this for each header row of a partition, with their count so far. */
-    public static void checkHeaderRow(int rowCount) {
-        if ((rowCount & (HEADER_ROWS_PER_CHECK - 1)) == 0 && CURRENT.isBound()) {
+    /** Call this for each header row of a partition, with their count and the size of the kept range tombstones so far. */
+    public static void checkHeaderRow(int rowCount, long tombstoneBytes) {
+        if (((rowCount & (HEADER_ROWS_PER_CHECK - 1)) == 0 || tombstoneBytes > MAX_UNRESERVED_BLOCK_BYTES)
+                && CURRENT.isBound()) {
             ReadAllowance allowance = CURRENT.get();
-            allowance.headerBytes = BYTES_PER_HEADER_ROW * rowCount;
+            allowance.headerBytes = Math.max(BYTES_PER_HEADER_ROW * rowCount, COPIES_PER_BLOCK * tombstoneBytes);
             allowance.check(allowance.blockBytes + HEADER_GROWTH_FACTOR * allowance.headerBytes);
         }
     }

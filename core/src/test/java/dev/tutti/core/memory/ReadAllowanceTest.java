@@ -14,7 +14,7 @@ final class ReadAllowanceTest {
     void smallReadsNeedNoReservation() {
         assertThat(listReservations(() -> {
                     ReadAllowance.checkBlock("first", 4096);
-                    IntStream.rangeClosed(1, 1000).forEach(ReadAllowance::checkHeaderRow);
+                    IntStream.rangeClosed(1, 1000).forEach(rowCount -> ReadAllowance.checkHeaderRow(rowCount, 0));
                 }))
                 .containsExactly(0L);
     }
@@ -30,8 +30,8 @@ final class ReadAllowanceTest {
 
     @Test
     void coversManyRangeTombstonesAfterFewAttempts() {
-        List<Long> reservations =
-                listReservations(() -> IntStream.rangeClosed(1, 100_000).forEach(ReadAllowance::checkHeaderRow));
+        List<Long> reservations = listReservations(
+                () -> IntStream.rangeClosed(1, 100_000).forEach(rowCount -> ReadAllowance.checkHeaderRow(rowCount, 0)));
 
         assertThat(reservations).hasSizeLessThan(6);
         assertThat(reservations.getLast()).isGreaterThan(30L * MIB);

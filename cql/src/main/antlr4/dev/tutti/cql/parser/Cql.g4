@@ -34,10 +34,13 @@ ordering: identifier (ASC | DESC | ANN OF expression)?;
 where: WHERE relation (AND relation)*;
 
 relation
-    : relationTarget (comparison=('=' | '<' | '<=' | '>' | '>=') expression | IN inValues) # supportedRelation
-    | identifier CONTAINS KEY? expression                                                   # containsRelation
-    | relationTarget feature=('!=' | LIKE | IS) NOT? expression                             # unsupportedRelation
-    | '(' relation ')'                                                                      # nestedRelation
+    : relationTarget
+      ( comparison=('=' | '<' | '<=' | '>' | '>=') expression
+      | IN inValues
+      | feature=('!=' | LIKE | IS) NOT? expression
+      )                                   # supportedRelation
+    | identifier CONTAINS KEY? expression # containsRelation
+    | '(' relation ')'                    # nestedRelation
     ;
 
 relationTarget

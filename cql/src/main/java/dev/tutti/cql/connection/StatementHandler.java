@@ -72,7 +72,7 @@ final class StatementHandler {
             }
         } catch (MalformedDataException exception) {
             request.fail(CqlException.malformed(exception));
-        } catch (RuntimeException exception) {
+        } catch (RuntimeException | StackOverflowError exception) {
             request.fail(exception);
         }
     }
@@ -131,8 +131,18 @@ final class StatementHandler {
                                     StatementParser.estimateMemoryBytes(textLength),
                                     () -> request.getSession().isClosed()
                                             ? CompletableFuture.failedFuture(Session.createClosedError())
-                                            : loop.submitBlocking(WorkClass.BACKGROUND, compilation::get)),
+                                            : loop.submitBlocking(
+                                                    WorkClass.BACKGROUND, () -> compileOnWorker(compilation))),
                     continuation);
+        }
+    }
+
+    /** An Error on a worker would stop the node. A compilation changes nothing, so it ends only its request. */
+    private static <T> T compileOnWorker(Supplier<T> compilation) {
+        try {
+            return compilation.get();
+        } catch (StackOverflowError error) {
+            throw new IllegalStateException("the compilation overflowed the stack", error);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.DescribeContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
@@ -78,7 +79,24 @@ public final class DescribeStatement {
                 .toList();
         List<List<byte[]>> rows =
                 textRows.map(row -> row.stream().map(Values::ofText).toList()).toList();
-        return request -> request.completeWithRows(columns, rows);
+        return new DescribePlan(columns, rows);
+    }
+
+    private record DescribePlan(List<ColumnSpec> columns, List<List<byte[]>> rows) implements Plan {
+        private static final long VALUE_OVERHEAD_BYTES = 48;
+
+        @Override
+        public void execute(Request request) {
+            request.completeWithRows(columns, rows);
+        }
+
+        @Override
+        public long estimateSchemaBytes() {
+            return rows.stream()
+                    .flatMap(List::stream)
+                    .mapToLong(value -> VALUE_OVERHEAD_BYTES + value.length)
+                    .sum();
+        }
     }
 
     private Stream<String> streamListedKeyspaceNames() {

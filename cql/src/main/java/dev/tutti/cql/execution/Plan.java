@@ -16,6 +16,11 @@ public interface Plan {
         return ResultMetadata.NONE;
     }
 
+    /** Returns the memory that the plan keeps in proportion to the schema, and not to its statement's text. */
+    default long estimateSchemaBytes() {
+        return 0;
+    }
+
     default RequestKind getKind() {
         return RequestKind.OTHER;
     }

@@ -39,6 +39,7 @@ public final class Request {
     private final int streamId;
     private final long startNanos;
     private final Reservation reservation;
+    private @Nullable EvaluationBudget budget;
     private int bodyBytes;
     private long runStartNanos;
     private @Nullable ResultMemory resultMemory;
@@ -208,6 +209,13 @@ public final class Request {
         values = newValues;
     }
 
+    public EvaluationBudget getBudget() {
+        if (budget == null) {
+            budget = new EvaluationBudget(shard.getSettings().maxRequestBytes());
+        }
+        return budget;
+    }
+
     public byte @Nullable [] getValue(int variableIndex) {
         return values[variableIndex];
     }
@@ -334,7 +342,7 @@ public final class Request {
                         } else {
                             fail(failure);
                         }
-                    } catch (RuntimeException exception) {
+                    } catch (RuntimeException | StackOverflowError exception) {
                         fail(exception);
                     }
                 },

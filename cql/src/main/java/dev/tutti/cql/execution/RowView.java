@@ -33,6 +33,8 @@ public final class RowView {
     /** Values up to this length are copied as two words, which is cheaper than an array copy. */
     private static final int SHORT_VALUE_LENGTH = 2 * Long.BYTES;
 
+    private static final int SKIPPED_BYTES_PER_COST = 64;
+
     private final RowCursor row = new RowCursor();
     private final AtomCursor atom = new AtomCursor();
     private final ByteReader keyReader = new ByteReader();
@@ -287,6 +289,11 @@ public final class RowView {
             output.truncate(fieldOffset);
             output.writeInt(Wire.NULL_LENGTH);
         }
+    }
+
+    /** Returns the work of finding a non-key column's cells, in units of one copied byte. */
+    public int estimateSearchCost(Column column) {
+        return (column.isStatic() ? staticBodyLength : isAtRegularRow ? row.bodyLength() : 0) / SKIPPED_BYTES_PER_COST;
     }
 
     /** Starts an iteration with {@link #nextCell} over a non-key column, and returns the cursor that it moves. */

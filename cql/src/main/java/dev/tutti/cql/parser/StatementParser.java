@@ -43,6 +43,27 @@ public final class StatementParser {
         }
     };
 
+    /** Ends a parse whose predictions read the same tokens again and again. */
+    private static final class BoundedTokenStream extends CommonTokenStream {
+        private static final long MAX_READS_PER_TOKEN = 16;
+
+        private final long maxReadCount;
+        private long readCount;
+
+        BoundedTokenStream(List<Token> tokens) {
+            super(new ListTokenSource(tokens));
+            maxReadCount = MAX_READS_PER_TOKEN * tokens.size();
+        }
+
+        @Override
+        public void consume() {
+            if (++readCount > maxReadCount) {
+                throw CqlException.limitExceeded("Count of tokens in the parser's lookahead", readCount, maxReadCount);
+            }
+            super.consume();
+        }
+    }
+
     private StatementParser() {}
 
     /** Returns the most memory that compiling textLength characters takes. */
@@ -61,7 +82,8 @@ public final class StatementParser {
     }
 
     private static CqlParser createParser(String text) {
-        var parser = new CqlParser(new CommonTokenStream(new ListTokenSource(tokenize(text))));
+        var parser = new CqlParser(new BoundedTokenStream(tokenize(text)));
+        parser.setInterpreter(PredictionCache.createInterpreter(parser));
         parser.setTrimParseTree(true);
         parser.removeErrorListeners();
         parser.addErrorListener(THROWING_LISTENER);
@@ -81,7 +103,9 @@ public final class StatementParser {
             token = lexer.nextToken();
             switch (token.getType()) {
                 case CqlLexer.OPEN_PARENTHESIS, CqlLexer.OPEN_BRACKET, CqlLexer.OPEN_BRACE -> bracketDepth++;
-                case CqlLexer.CLOSE_PARENTHESIS, CqlLexer.CLOSE_BRACKET, CqlLexer.CLOSE_BRACE -> bracketDepth--;
+                case CqlLexer.CLOSE_PARENTHESIS, CqlLexer.CLOSE_BRACKET, CqlLexer.CLOSE_BRACE ->
+                    // The grammar's remainder accepts unmatched brackets.
+                    bracketDepth = Math.max(0, bracketDepth - 1);
                 case CqlLexer.LESS_THAN -> typeDepth++;
                 case CqlLexer.GREATER_THAN -> typeDepth = Math.max(0, typeDepth - 1);
                 // No type contains these keywords, so any unmatched '<' before them was a comparison.

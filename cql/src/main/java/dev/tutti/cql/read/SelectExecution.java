@@ -391,6 +391,7 @@ final class SelectExecution {
         /** Passes the result's rows to the collector, and returns where to resume, or null if the partition is done. */
         byte @Nullable [] collectRows() {
             ReadResult current = requireNonNull(result);
+            request.getBudget().beginStep();
             RowView row = request.getShard().getRowView();
             row.open(template.table(), command, current.rows());
             RowFilter filter = template.filter();

@@ -32,6 +32,7 @@ final class SelectPlan implements Plan {
 
     private static final int NO_LIMIT = Integer.MAX_VALUE;
     private static final int KEY_OVERHEAD_BYTES = 64;
+    private static final int BYTES_PER_SELECTOR = 128;
 
     private final Table table;
     private final Selection selection;
@@ -68,6 +69,11 @@ final class SelectPlan implements Plan {
     @Override
     public ResultMetadata getResultMetadata() {
         return selection.metadata();
+    }
+
+    @Override
+    public long estimateSchemaBytes() {
+        return (long) BYTES_PER_SELECTOR * selection.terms().length;
     }
 
     @Override

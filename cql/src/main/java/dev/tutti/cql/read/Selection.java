@@ -62,6 +62,7 @@ record Selection(
         }
         for (SelectorContext selector : select.selector()) {
             TypedTerm term = compileSelector(compiler.allowColumns(referencedColumns), selector.expression());
+            compiler.addTypeCost(term.type());
             String name = selector.identifier() == null ? term.name() : Syntax.getName(selector.identifier());
             selectors.add(new TypedTerm(term.term(), term.type(), name));
         }

@@ -23,6 +23,15 @@ sealed interface ColumnCondition {
         return new Term.ColumnValue(getColumns().getFirst());
     }
 
+    private static byte[] encodeStoredValue(CqlType type, byte[] value, Request request) {
+        byte[] encoded = type.toOrderedBytes(value);
+        // Reading the value has been counted, but not what the encoding adds.
+        if (encoded.length > 2 * value.length + Long.BYTES) {
+            request.getBudget().addWork(encoded.length);
+        }
+        return encoded;
+    }
+
     /** A relation with =, IN or an inequality. */
     record Comparison(Restriction restriction) implements ColumnCondition {
         @Override
@@ -47,18 +56,20 @@ sealed interface ColumnCondition {
             Restriction.Operator operator = restriction.operator();
             if (operator == Restriction.Operator.IN) {
                 var alternatives = new TreeSet<byte[]>(Arrays::compareUnsigned);
-                restriction.evaluateAlternatives(request).forEach(value -> alternatives.add(encode(type, value)));
-                return value -> alternatives.contains(type.toOrderedBytes(value));
+                restriction
+                        .evaluateAlternatives(request)
+                        .forEach(value -> alternatives.add(encode(type, value, request)));
+                return value -> alternatives.contains(encodeStoredValue(type, value, request));
             }
-            byte[] operand = encode(type, restriction.term().evaluateRequired(request, getColumns()));
-            return value -> operator.accepts(Arrays.compareUnsigned(type.toOrderedBytes(value), operand));
+            byte[] operand = encode(type, restriction.term().evaluateRequired(request, getColumns()), request);
+            return value -> operator.accepts(Arrays.compareUnsigned(encodeStoredValue(type, value, request), operand));
         }
 
-        private byte[] encode(CqlType type, byte[] operand) {
+        private byte[] encode(CqlType type, byte[] operand, Request request) {
             if (restriction.isTuple()) {
                 var _ = restriction.splitTuple(operand);
             }
-            return type.toOrderedBytes(operand);
+            return Restriction.encodeOperand(type, operand, request);
         }
     }
 
@@ -79,13 +90,15 @@ sealed interface ColumnCondition {
             var operands = new byte[items.size()][];
             Arrays.setAll(
                     operands,
-                    index -> type.getItemType(firstItemIndex + index)
-                            .toOrderedBytes(items.get(index).evaluateRequired(request, column)));
+                    index -> Restriction.encodeOperand(
+                            type.getItemType(firstItemIndex + index),
+                            items.get(index).evaluateRequired(request, column),
+                            request));
             return value -> {
                 List<byte[]> stored = type.split(value);
                 int entryLength = type.itemTypes().size();
                 for (int start = firstItemIndex; start < stored.size(); start += entryLength) {
-                    if (matchesAt(stored, start, operands)) {
+                    if (matchesAt(stored, start, operands, request)) {
                         return true;
                     }
                 }
@@ -93,9 +106,9 @@ sealed interface ColumnCondition {
             };
         }
 
-        private boolean matchesAt(List<byte[]> stored, int start, byte[][] operands) {
+        private boolean matchesAt(List<byte[]> stored, int start, byte[][] operands, Request request) {
             for (int index = 0; index < operands.length; index++) {
-                byte[] item = type.getItemType(start + index).toOrderedBytes(stored.get(start + index));
+                byte[] item = encodeStoredValue(type.getItemType(start + index), stored.get(start + index), request);
                 if (!Arrays.equals(item, operands[index])) {
                     return false;
                 }

@@ -84,10 +84,19 @@ record Restriction(List<Column> columns, boolean isTuple, Operator operator, Ter
         CqlType type = getValueType(columns, isTuple);
         var alternatives = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
         for (byte[] value : CollectionType.listOf(type).split(term.evaluateRequired(request, columns))) {
-            alternatives.putIfAbsent(type.toOrderedBytes(value), value);
+            alternatives.putIfAbsent(encodeOperand(type, value, request), value);
             Restrictions.checkKeyCount(alternatives.size());
         }
         return alternatives.values();
+    }
+
+    /** Returns the ordered encoding of a value, which counts as held for the rest of the request. */
+    static byte[] encodeOperand(CqlType type, byte[] value, Request request) {
+        byte[] encoded = type.toOrderedBytes(value);
+        // Escaping may double a value.
+        request.getBudget().holdBytes(encoded.length / 2);
+        request.getBudget().addWork(encoded.length);
+        return encoded;
     }
 
     /** Stores one value of the relation at its columns' positions in values. */

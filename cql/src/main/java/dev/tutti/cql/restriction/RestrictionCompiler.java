@@ -15,6 +15,7 @@ import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.cql.schema.TableDefinition;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
 import dev.tutti.cql.types.CollectionType;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles a WHERE clause, into keys, slices and, if filtering is allowed, conditions for the other relations. */
 public final class RestrictionCompiler {
+    /** Each is tested on every row. */
+    private static final int MAX_RELATION_COUNT = 2 * TableDefinition.MAX_COLUMN_COUNT;
+
     private final TermCompiler terms;
     private final Table table;
     private final List<Restriction> partitionKey = new ArrayList<>();
@@ -49,7 +53,11 @@ public final class RestrictionCompiler {
     public static Restrictions compile(TermCompiler terms, @Nullable WhereContext where, boolean allowsFiltering) {
         var compiler = new RestrictionCompiler(terms, allowsFiltering);
         if (where != null) {
-            where.relation().forEach(compiler::addRelation);
+            List<RelationContext> relations = where.relation();
+            if (relations.size() > MAX_RELATION_COUNT) {
+                throw CqlException.limitExceeded("Relation count", relations.size(), MAX_RELATION_COUNT);
+            }
+            relations.forEach(compiler::addRelation);
         }
         return compiler.build();
     }
@@ -65,7 +73,7 @@ public final class RestrictionCompiler {
     private void addRelation(RelationContext relation) {
         switch (relation) {
             case NestedRelationContext nested -> addRelation(nested.relation());
-            case SupportedRelationContext supported -> addSupportedRelation(supported);
+            case SupportedRelationContext supported when supported.feature == null -> addSupportedRelation(supported);
             case ContainsRelationContext contains -> addContainsRelation(contains);
             default ->
                 throw CqlException.unsupported(

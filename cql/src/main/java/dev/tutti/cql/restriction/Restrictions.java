@@ -137,7 +137,12 @@ public final class Restrictions {
             return List.of(table.createRowKey(clusteringPrefix.evaluateEqualities(request)));
         }
         return clusteringPrefix.evaluateCombinations(request).stream()
-                .map(table::createRowKey)
+                .map(values -> {
+                    byte[] rowKey = table.createRowKey(values);
+                    // Escaping may double a value.
+                    request.getBudget().holdBytes(rowKey.length / 2);
+                    return rowKey;
+                })
                 .sorted(Arrays::compareUnsigned)
                 .toList();
     }

@@ -19,6 +19,9 @@ import java.util.Map;
 
 /** A version of a table's definition with resolved types, and the encodings of its keys. Immutable. */
 public final class Table {
+    /** Without omitted components, an ordered encoding is less than three times as long as its value. */
+    private static final int MAX_ENCODED_KEY_LENGTH = 4 * Wire.MAX_SHORT_LENGTH;
+
     /** Twenty years. */
     public static final int MAX_TTL_SECONDS = 20 * 365 * 24 * 60 * 60;
 
@@ -156,7 +159,16 @@ public final class Table {
         for (int index = 0; index < values.length; index++) {
             clustering.get(index).appendToRowKey(values[index], key);
         }
+        checkEncodedKeyLength(key.length());
         return key.toByteArray();
+    }
+
+    /** Refuses the ordered encoding of a row key or an element's key that omitted tuple components have inflated. */
+    public static void checkEncodedKeyLength(int length) {
+        if (length > MAX_ENCODED_KEY_LENGTH) {
+            throw CqlException.limitExceeded(
+                    "Key length, with omitted tuple components,", length, MAX_ENCODED_KEY_LENGTH);
+        }
     }
 
     @Override

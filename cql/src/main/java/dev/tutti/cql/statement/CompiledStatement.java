@@ -20,6 +20,7 @@ public record CompiledStatement(
         String text,
         @Nullable String keyspaceName,
         long schemaEpoch,
+        int tokenCount,
         Plan plan,
         List<ColumnSpec> variables,
         List<Integer> partitionKeyIndexes,

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class StatementCache {
     private static final int ENTRY_OVERHEAD_BYTES = 1_000;
     private static final int BYTES_PER_CHARACTER = 12;
+    private static final long BYTES_PER_TOKEN = 48;
+    private static final long BYTES_PER_VARIABLE = 100;
 
     /** A statement may take at most this fraction of a cache, so that it cannot evict all others. */
     private static final int MIN_ENTRY_COUNT = 2;
@@ -26,12 +28,14 @@ public final class StatementCache {
     private record TextKey(String text, @Nullable String sessionKeyspaceName) {}
 
     private final StatementCompiler compiler;
+    private final long capacityBytes;
     private final long maxTextLength;
     private final Cache<UUID, CompiledStatement> preparedStatements;
     private final Cache<TextKey, CompiledStatement> simpleStatements;
 
     public StatementCache(StatementCompiler compiler, long capacityBytes) {
         this.compiler = compiler;
+        this.capacityBytes = capacityBytes;
         maxTextLength = capacityBytes / MIN_ENTRY_COUNT / BYTES_PER_CHARACTER;
         preparedStatements = createCache(capacityBytes);
         simpleStatements = createCache(capacityBytes);
@@ -40,11 +44,22 @@ public final class StatementCache {
     private static <K> Cache<K, CompiledStatement> createCache(long capacityBytes) {
         return Caffeine.newBuilder()
                 .maximumWeight(capacityBytes)
-                .<K, CompiledStatement>weigher((_, statement) -> ENTRY_OVERHEAD_BYTES
-                        + BYTES_PER_CHARACTER * statement.text().length()
-                        + statement.plan().getResultMetadata().getEncodedLength())
+                .<K, CompiledStatement>weigher(
+                        (_, statement) -> Math.clamp(estimateSizeBytes(statement), 0, Integer.MAX_VALUE))
                 .executor(Runnable::run)
                 .build();
+    }
+
+    private static long estimateSizeBytes(CompiledStatement statement) {
+        long textBytes = (long) BYTES_PER_CHARACTER * statement.text().length();
+        return ENTRY_OVERHEAD_BYTES
+                + Math.max(textBytes, BYTES_PER_TOKEN * statement.tokenCount())
+                + statement.variables().stream()
+                        .mapToLong(
+                                variable -> BYTES_PER_VARIABLE + variable.name().length())
+                        .sum()
+                + statement.plan().getResultMetadata().getEncodedLength()
+                + statement.plan().estimateSchemaBytes();
     }
 
     public CompiledStatement prepare(String text, @Nullable String sessionKeyspaceName) {
@@ -52,6 +67,11 @@ public final class StatementCache {
             throw CqlException.limitExceeded("Length of a prepared statement", text.length(), maxTextLength);
         }
         CompiledStatement statement = compiler.compile(text, sessionKeyspaceName);
+        // The cache would evict it at once, and its client would prepare it without end.
+        if (estimateSizeBytes(statement) > capacityBytes) {
+            throw CqlException.limitExceeded(
+                    "Memory of a prepared statement", estimateSizeBytes(statement), capacityBytes);
+        }
         preparedStatements.put(statement.id().key(), statement);
         return statement;
     }

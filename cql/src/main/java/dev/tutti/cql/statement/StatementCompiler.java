@@ -74,7 +74,8 @@ public final class StatementCompiler {
     CompiledStatement compile(String text, @Nullable String sessionKeyspaceName) {
         StatementContext statement = StatementParser.parseStatement(text);
         var variables = new Variables(statement);
-        var compilation = new Compilation(systemTables.getCatalog(), sessionKeyspaceName, variables);
+        int tokenCount = statement.getSourceInterval().length();
+        var compilation = new Compilation(systemTables.getCatalog(), sessionKeyspaceName, variables, tokenCount);
         Plan plan = createPlan(compilation, statement.getChild(0));
         String keyspaceName = compilation.usesSessionKeyspace() ? sessionKeyspaceName : null;
         List<ColumnSpec> specs = variables.getSpecs();
@@ -86,6 +87,7 @@ public final class StatementCompiler {
                 text,
                 keyspaceName,
                 compilation.getCatalog().getSchemaEpoch(),
+                tokenCount,
                 plan,
                 specs,
                 variables.getPartitionKeyIndexes(),

@@ -13,9 +13,11 @@ public final class Compilation {
     private final Catalog catalog;
     private final @Nullable String sessionKeyspaceName;
     private final Variables variables;
+    private final CompilationBudget budget;
     private boolean usesSessionKeyspace;
 
-    public Compilation(Catalog catalog, @Nullable String sessionKeyspaceName, Variables variables) {
+    public Compilation(Catalog catalog, @Nullable String sessionKeyspaceName, Variables variables, int tokenCount) {
+        budget = new CompilationBudget(tokenCount);
         this.catalog = catalog;
         this.sessionKeyspaceName = sessionKeyspaceName;
         this.variables = variables;
@@ -26,7 +28,7 @@ public final class Compilation {
     }
 
     public TermCompiler createTermCompiler(Table table) {
-        return new TermCompiler(table, variables);
+        return new TermCompiler(table, variables, budget, null);
     }
 
     /** Returns the keyspace that identifier names, or without one the connection's keyspace. */

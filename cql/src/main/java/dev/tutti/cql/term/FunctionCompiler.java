@@ -94,12 +94,14 @@ final class FunctionCompiler {
             Term term = terms.compile(expression, "arg" + index + "(system." + name + ")", defaultType);
             argument = new TypedTerm(term, defaultType, expression.getText());
         }
+        terms.addTypeCost(argument.type());
         argumentNames.add(argument.name());
         return argument;
     }
 
     private static byte @Nullable [] evaluateArgument(Term argument, Request request) {
         byte[] value = argument.evaluate(request);
+        request.getBudget().addWork(value == null ? 0 : value.length);
         if (Wire.isUnset(value)) {
             throw CqlException.invalid("Invalid unset value for an argument of a function");
         }
@@ -223,6 +225,7 @@ final class FunctionCompiler {
         boolean isMultiCell = column.type().isMultiCell();
         Term term = request -> {
             RowView row = request.getShard().getRowView();
+            request.getBudget().addWork(row.estimateSearchCost(column));
             var items = new ByteWriter().writeInt(0);
             int itemCount = 0;
             for (AtomCursor cell = row.openCells(column); row.nextCell(column); itemCount++) {

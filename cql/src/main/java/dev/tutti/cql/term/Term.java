@@ -8,6 +8,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +38,14 @@ public interface Term {
         return value;
     }
 
+    /** Counts an item or component of a literal that is being built, and returns the bytes that it holds. */
+    private static long holdPart(Request request, byte @Nullable [] value) {
+        long byteCount = (long) Integer.BYTES + (value == null ? 0 : value.length);
+        request.getBudget().holdBytes(byteCount);
+        request.getBudget().addWork(byteCount);
+        return byteCount;
+    }
+
     /** A value that is known at compile time. */
     record Constant(byte @Nullable [] value) implements Term {
         @Override
@@ -47,10 +56,17 @@ public interface Term {
 
     /** A bind marker. */
     record Variable(int index, CqlType type) implements Term {
+        /** A collection or tuple is split, sorted and joined. */
+        private static final int COMPOSITE_COST_FACTOR = 3;
+
         @Override
         public byte @Nullable [] evaluate(Request request) {
             byte[] value = request.getValue(index);
-            return value == null || Wire.isUnset(value) ? value : type.validate(value);
+            if (value == null || Wire.isUnset(value)) {
+                return value;
+            }
+            request.getBudget().addWork((long) value.length * (type instanceof NativeType ? 1 : COMPOSITE_COST_FACTOR));
+            return type.validate(value);
         }
     }
 
@@ -60,6 +76,10 @@ public interface Term {
         public byte @Nullable [] evaluate(Request request) {
             var output = new ByteWriter();
             writeValue(request, output);
+            int searchCost = column.type().isMultiCell()
+                    ? request.getShard().getRowView().estimateSearchCost(column)
+                    : 0;
+            request.getBudget().addWork(output.length() + (long) searchCost);
             return Wire.readBytes(new ByteReader(output.array(), 0, output.length()));
         }
 
@@ -74,9 +94,12 @@ public interface Term {
         @Override
         public byte[] evaluate(Request request) {
             var values = new ArrayList<byte[]>(items.size());
+            long heldBytes = 0;
             for (Term item : items) {
                 values.add(item.evaluateRequired(request, type));
+                heldBytes += holdPart(request, values.getLast());
             }
+            request.getBudget().releaseBytes(heldBytes);
             return type.join(values);
         }
     }
@@ -86,6 +109,7 @@ public interface Term {
         @Override
         public byte @Nullable [] evaluate(Request request) {
             byte[] value = container.evaluate(request);
+            request.getBudget().addWork(value == null ? 0 : value.length);
             return value == null ? null : type.getField(value, fieldIndex);
         }
     }
@@ -112,8 +136,10 @@ public interface Term {
                 if (Wire.isUnset(value)) {
                     throw CqlException.invalid("Invalid unset value for a tuple component or a field");
                 }
+                holdPart(request, value);
                 Wire.writeBytes(output, value);
             }
+            request.getBudget().releaseBytes(output.length());
             return output.toByteArray();
         }
     }

@@ -28,6 +28,7 @@ import dev.tutti.cql.types.TupleType;
 import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
@@ -38,15 +39,16 @@ import org.jspecify.annotations.Nullable;
 public final class TermCompiler {
     private final Table table;
     private final Variables variables;
+    private final CompilationBudget budget;
 
     /** Collects the columns that selectors refer to; null where columns are not allowed. */
     private final @Nullable Set<Column> referencedColumns;
 
-    public TermCompiler(Table table, Variables variables) {
-        this(table, variables, null);
-    }
+    /** An operand within n hints is compiled n + 1 times. Checking its own hint each time would make that 2^n. */
+    private final Set<OperandContext> checkedOperands = new HashSet<>();
 
-    private TermCompiler(Table table, Variables variables, @Nullable Set<Column> referencedColumns) {
+    TermCompiler(Table table, Variables variables, CompilationBudget budget, @Nullable Set<Column> referencedColumns) {
+        this.budget = budget;
         this.table = table;
         this.variables = variables;
         this.referencedColumns = referencedColumns;
@@ -54,7 +56,7 @@ public final class TermCompiler {
 
     /** Returns a compiler that also accepts columns, and adds those that it meets to columns. */
     public TermCompiler allowColumns(Set<Column> columns) {
-        return new TermCompiler(table, variables, columns);
+        return new TermCompiler(table, variables, budget, columns);
     }
 
     public Table getTable() {
@@ -74,14 +76,23 @@ public final class TermCompiler {
         if (operand.type() != null) {
             // A hint only adds checks; the value still takes the receiver's type.
             CqlType hintedType = TypeResolver.resolveHint(operand.type(), table.getTypes());
+            addTypeCost(hintedType);
             checkAssignable(hintedType, name, type);
-            compileAtom(operand.atom(), name, hintedType);
+            if (checkedOperands.add(operand)) {
+                compileAtom(operand.atom(), name, hintedType);
+            }
         }
         return compileAtom(operand.atom(), name, type);
     }
 
     public Term compile(MarkerContext marker, String name, CqlType type) {
+        addTypeCost(type);
         return variables.declare(marker, table, name, type);
+    }
+
+    /** Accounts for comparing or describing type. */
+    public void addTypeCost(CqlType type) {
+        budget.addTerm(type.countNestedTypes());
     }
 
     public Term compile(IntegerOrMarkerContext number, String name, NativeType type) {
@@ -135,8 +146,10 @@ public final class TermCompiler {
     }
 
     private Term compileAtom(AtomContext atom, String name, CqlType type) {
+        budget.addTerm(name.length());
         TypedTerm typed = compileAtomIfTyped(atom);
         if (typed != null) {
+            addTypeCost(typed.type());
             checkAssignable(typed.type(), name, type);
             return typed.term();
         }

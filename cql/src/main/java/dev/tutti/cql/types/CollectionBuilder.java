@@ -33,7 +33,7 @@ final class CollectionBuilder {
     void addItem(byte[] item) {
         if (type.kind() != CollectionType.Kind.LIST && itemCount % itemsPerEntry == 0) {
             addOffsets();
-            keys.writeBytes(type.getKeyType().toOrderedBytes(item));
+            type.getKeyType().encodeOrdered(item, keys);
         }
         Wire.writeBytes(items, item);
         itemCount++;

@@ -121,12 +121,19 @@ public record CollectionType(Kind kind, List<CqlType> itemTypes, boolean isFroze
 
     @Override
     public boolean contains(NativeType leafType) {
-        return itemTypes.getFirst().contains(leafType) || itemTypes.getLast().contains(leafType);
+        return itemTypes.getFirst().contains(leafType)
+                || (kind == Kind.MAP && itemTypes.getLast().contains(leafType));
+    }
+
+    @Override
+    public int countNestedTypes() {
+        return 1 + itemTypes.stream().mapToInt(CqlType::countNestedTypes).sum();
     }
 
     @Override
     public boolean hasLossyOrder() {
-        return itemTypes.getFirst().hasLossyOrder() || itemTypes.getLast().hasLossyOrder();
+        return itemTypes.getFirst().hasLossyOrder()
+                || (kind == Kind.MAP && itemTypes.getLast().hasLossyOrder());
     }
 
     @Override

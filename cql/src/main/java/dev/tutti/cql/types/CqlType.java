@@ -30,6 +30,11 @@ public sealed interface CqlType permits NativeType, CollectionType, TupleType, U
     /** Returns whether the type is or contains leafType. */
     boolean contains(NativeType leafType);
 
+    /** Returns the number of types within this one, itself included. A user-defined type counts as one. */
+    default int countNestedTypes() {
+        return 1;
+    }
+
     /** Returns whether the ordered encoding drops information that clients can see, such as the scale of a decimal. */
     default boolean hasLossyOrder() {
         return contains(NativeType.DECIMAL);

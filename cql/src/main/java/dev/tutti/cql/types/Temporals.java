@@ -1,5 +1,6 @@
 package dev.tutti.cql.types;
 
+import dev.tutti.cql.protocol.CqlException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -63,7 +64,11 @@ public final class Temporals {
 
     /** Returns the date value of the UTC day that holds an instant in milliseconds since 1970. */
     public static int convertMillisToDate(long millis) {
-        return (int) Math.floorDiv(millis, TimeUnit.DAYS.toMillis(1)) ^ Integer.MIN_VALUE;
+        long days = Math.floorDiv(millis, TimeUnit.DAYS.toMillis(1));
+        if (days != (int) days) {
+            throw CqlException.invalid("Timestamp " + millis + " is outside the range of a date");
+        }
+        return (int) days ^ Integer.MIN_VALUE;
     }
 
     /** Returns the UTC time of day, in nanoseconds, of an instant in milliseconds since 1970. */

@@ -1,6 +1,8 @@
 package dev.tutti.cql.types;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.cql.protocol.CqlException;
+import java.time.Instant;
 
 /** Version 1 UUIDs, whose time is a count of 100 ns ticks since 1582-10-15. */
 public final class TimeUuids {
@@ -34,12 +36,22 @@ public final class TimeUuids {
 
     /** Returns the UUID that sorts first among those of one millisecond. */
     public static byte[] createMinimum(long unixMillis) {
+        checkRange(unixMillis);
         return create(unixMillis * TICKS_PER_MILLISECOND, SIGN_BITS);
     }
 
     /** Returns the UUID that sorts last among those of one millisecond. */
     public static byte[] createMaximum(long unixMillis) {
+        checkRange(unixMillis);
         return create((unixMillis + 1) * TICKS_PER_MILLISECOND - 1, ~SIGN_BITS);
+    }
+
+    /** A bound that wrapped around would select, or delete, the rows on its other side. */
+    private static void checkRange(long unixMillis) {
+        if (unixMillis < -UNIX_EPOCH_MILLIS || unixMillis >= TICKS_MASK / TICKS_PER_MILLISECOND - UNIX_EPOCH_MILLIS) {
+            throw CqlException.invalid("Timestamp " + Instant.ofEpochMilli(unixMillis)
+                    + " is outside the range of a timeuuid, from 1582-10-15 to 5236-03-31");
+        }
     }
 
     public static long getUnixMillis(byte[] uuid) {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public record TupleType(List<CqlType> componentTypes) implements CqlType {
     private static final int OPTION_ID = 0x31;
 
+    /** Omitted components take a byte each in the ordered encoding and none in a request. They may fill no more. */
+    private static final int MAX_PADDED_BYTES = 16 << 20;
+
     /** Splits a value into the components that it holds, without checking them. */
     public List<byte @Nullable []> split(byte[] value) {
         return split(value, this);
@@ -62,6 +65,10 @@ public record TupleType(List<CqlType> componentTypes) implements CqlType {
                 componentTypes.get(index).encodeOrdered(component, output);
             }
         }
+        if (components.size() < componentTypes.size() && output.length() > MAX_PADDED_BYTES) {
+            throw CqlException.limitExceeded(
+                    "Size of sorted tuples, with their omitted components,", output.length(), MAX_PADDED_BYTES);
+        }
     }
 
     @Override
@@ -86,6 +93,11 @@ public record TupleType(List<CqlType> componentTypes) implements CqlType {
     @Override
     public boolean contains(NativeType leafType) {
         return componentTypes.stream().anyMatch(type -> type.contains(leafType));
+    }
+
+    @Override
+    public int countNestedTypes() {
+        return 1 + componentTypes.stream().mapToInt(CqlType::countNestedTypes).sum();
     }
 
     @Override

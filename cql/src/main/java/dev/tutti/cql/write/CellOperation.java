@@ -7,6 +7,7 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
@@ -58,7 +59,9 @@ sealed interface CellOperation {
                             .writeBytes(value)
                             .toByteArray()
                     : value;
-            writeCell(column.id(), keyType.toOrderedBytes(key), cell);
+            byte[] path = keyType.toOrderedBytes(key);
+            Table.checkEncodedKeyLength(path.length);
+            writeCell(column.id(), path, cell);
         }
     }
 

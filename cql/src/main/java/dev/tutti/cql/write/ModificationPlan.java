@@ -191,6 +191,8 @@ public final class ModificationPlan implements Plan {
             }
             for (CellOperation operation : group) {
                 operation.write(request, cells);
+                // Many columns can be set to one large named value.
+                WriteExecution.checkByteCount(request, rows.output().length());
             }
             rows.endRow();
             return rows.output().toByteArray();

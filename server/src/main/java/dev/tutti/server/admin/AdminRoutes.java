@@ -7,6 +7,7 @@ import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.DataNode;
 import dev.tutti.replication.snapshot.RestoreService;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.VerifyReport;
@@ -25,9 +26,11 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,8 @@ import org.slf4j.LoggerFactory;
 /** Binds the admin port's paths to a node. */
 final class AdminRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(AdminRoutes.class);
+
+    private static final int SHARD_PROBE_TIMEOUT_SECONDS = 3;
 
     private final AdminTarget target;
 
@@ -145,9 +150,20 @@ final class AdminRoutes {
 
     private HttpReply reportReadiness() {
         NodeState state = target.getState();
-        return state == NodeState.SERVING
+        if (state != NodeState.SERVING) {
+            return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
+        }
+        DataNode node = target.getDataNode();
+        List<CompletableFuture<Boolean>> probes = IntStream.range(
+                        0, node.getDataServices().size())
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                                () -> true, node.getShard(index).loop())
+                        .completeOnTimeout(false, SHARD_PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+                .toList();
+        return probes.stream().allMatch(CompletableFuture::join)
                 ? HttpReply.ofJson(Map.of("state", state))
-                : HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
+                : HttpReply.ofFailure(
+                        SERVICE_UNAVAILABLE, "a shard has not responded for " + SHARD_PROBE_TIMEOUT_SECONDS + " s");
     }
 
     private HttpReply reportMetrics() {

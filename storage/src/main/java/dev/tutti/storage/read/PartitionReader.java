@@ -203,6 +203,11 @@ final class PartitionReader {
             if (!builder.addHeaderRow(row)) {
                 return builder.finish();
             }
+            if (builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
+                // An idle reader must not retain them.
+                builder.begin(command);
+                return ReadResult.TOO_LARGE;
+            }
             if (DeletionSummary.isOmittedRangeTombstone(row, atom, command)) {
                 omittedRangeCount++;
                 omittedRangeBytes += row.rowLength();

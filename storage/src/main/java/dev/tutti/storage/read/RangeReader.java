@@ -86,9 +86,10 @@ final class RangeReader {
         return new MergedPartitions(sources, mergedRows, minFragmentBytes);
     }
 
-    /** Returns null if it meets a large row, since only a read of one partition can skip within that. */
+    /** Returns null if it meets a large row or header, which only a read of one partition can skip within or bound. */
     private @Nullable ReadResult readRows(ReadCommand command, RowIterator rows) {
         builder.begin(command);
+        long headerBytes = 0;
         while (rows.nextRow()) {
             countExaminedRows(1);
             RowCursor row = rows.getRow();
@@ -96,6 +97,10 @@ final class RangeReader {
                 return null;
             }
             if (!row.isRegular()) {
+                headerBytes += row.rowLength();
+                if (headerBytes > ReadResultBuilder.MAX_RESULT_BYTES) {
+                    return null;
+                }
                 builder.addHeaderRow(row);
             } else if (!builder.addRegularRow(row)) {
                 break;

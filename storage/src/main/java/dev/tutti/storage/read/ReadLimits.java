@@ -1,5 +1,7 @@
 package dev.tutti.storage.read;
 
+import dev.tutti.core.memory.MemoryAccount;
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.storage.StorageSettings;
 
 /**
@@ -8,6 +10,7 @@ import dev.tutti.storage.StorageSettings;
  * @param maxWholePartitionBytes a larger partition is wide: it is read slice by slice, and cached only if it is read often
  * @param maxWholeHeaderRowCount a partition with more header rows is wide too
  * @param minSummarizedRowCount a read makes a {@link DeletionSummary} if that spares the next one this many rows
+ * @param maxRangeTombstoneBytes a read that must keep more range tombstones is refused, even if it would omit them
  */
 record ReadLimits(
         int minFragmentBytes,
@@ -17,7 +20,11 @@ record ReadLimits(
         long blockCacheBytes,
         long maxLargeBlockBytes,
         long summaryCacheBytes,
-        long wideCacheBytes) {
+        long wideCacheBytes,
+        long maxRangeTombstoneBytes) {
+    /** This much is allowed on any heap. */
+    private static final long MIN_RANGE_TOMBSTONE_LIMIT_BYTES = 32 << 20;
+
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
 
     /**
@@ -31,7 +38,7 @@ record ReadLimits(
     private static final int BLOCK_BYTES_PER_SUMMARIZED_ROW = 128;
     private static final int BLOCK_BYTES_PER_HEADER_ROW = 64;
 
-    static ReadLimits of(StorageSettings settings) {
+    static ReadLimits of(StorageSettings settings, MemoryAccount memory) {
         long sideCacheBytes = settings.partitionCacheBytes() / SIDE_CACHE_DIVISOR;
         return new ReadLimits(
                 settings.getMinFragmentBytes(),
@@ -41,7 +48,8 @@ record ReadLimits(
                 sideCacheBytes,
                 2 * sideCacheBytes,
                 sideCacheBytes,
-                settings.partitionCacheBytes() / 2);
+                settings.partitionCacheBytes() / 2,
+                Math.max(MIN_RANGE_TOMBSTONE_LIMIT_BYTES, memory.getSharedCapacityBytes(MemoryPool.RESULT)));
     }
 
     int getWideChunkBytes() {

@@ -77,7 +77,7 @@ public final class ReadService {
         this.tasks = tasks;
         this.catalog = catalog;
         this.damage = damage;
-        limits = ReadLimits.of(settings);
+        limits = ReadLimits.of(settings, tasks.getLoop().getMemory());
         cache = new PartitionCache(
                 settings.partitionCacheBytes() - limits.blockCacheBytes(), limits, settings.rangeCount());
         rangeCount = settings.rangeCount();

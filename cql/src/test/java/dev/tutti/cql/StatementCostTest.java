@@ -1,0 +1,253 @@
+package dev.tutti.cql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.datastax.oss.protocol.internal.Message;
+import com.datastax.oss.protocol.internal.ProtocolConstants;
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Error;
+import com.datastax.oss.protocol.internal.response.error.Unprepared;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.sun.management.ThreadMXBean;
+import dev.tutti.cql.parser.CqlParser;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Holds the work and memory of a request to its size. The simulated node runs on the test's thread, whose allocation
+ * stands for both. The timeout only ends a test whose work has become exponential.
+ */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class StatementCostTest {
+    private static final long MEBIBYTE = 1 << 20;
+    private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    private final SplittableRandom random = new SplittableRandom(Long.getLong("fuzz.seed", 1));
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
+
+    @BeforeEach
+    void createTable() {
+        client.run("CREATE TABLE t (k int, c int, v blob, m map<int, blob>, l frozen<list<blob>>, PRIMARY KEY (k, c))");
+    }
+
+    private Message callWithin(long maxBytes, Message request) {
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        Message response = client.call(request);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
+                .as("bytes allocated for %.300s", request)
+                .isLessThan(maxBytes);
+        if (response instanceof Error error) {
+            assertThat(error.code).as(error.message).isNotEqualTo(ProtocolConstants.ErrorCode.SERVER_ERROR);
+        }
+        return response;
+    }
+
+    private Message callInProportion(String text) {
+        return callWithin(16 * MEBIBYTE + 40_000L * text.length(), new Query(text));
+    }
+
+    private static String join(int count, String delimiter, IntFunction<String> createItem) {
+        return IntStream.range(0, count).mapToObj(createItem).collect(Collectors.joining(delimiter));
+    }
+
+    private static Query createQuery(String text, ByteBuffer namedValue) {
+        return new Query(
+                text,
+                new QueryOptions(
+                        TestClient.QUORUM,
+                        List.of(),
+                        Map.of("a", namedValue),
+                        false,
+                        -1,
+                        null,
+                        ProtocolConstants.ConsistencyLevel.SERIAL,
+                        Long.MIN_VALUE,
+                        null,
+                        Integer.MIN_VALUE));
+    }
+
+    private static long measureRetainedBytes(Runnable work) {
+        long startBytes = measureLiveBytes();
+        work.run();
+        return measureLiveBytes() - startBytes;
+    }
+
+    private static long measureLiveBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
+    @Test
+    void answersSentencesOfTheGrammarInProportion() {
+        var walker = new GrammarWalker(random, List.of("k", "c", "v", "m", "l", "key", "json", "int", "blob", "list"));
+        for (int iteration = 0; iteration < Integer.getInteger("fuzz.iterations", 3_000); iteration++) {
+            int ruleIndex = List.of(CqlParser.RULE_select, CqlParser.RULE_modification, CqlParser.RULE_batch)
+                    .get(random.nextInt(3));
+            callInProportion(walker.generate(ruleIndex, 1 << random.nextInt(4, 13)));
+        }
+    }
+
+    /** Most sentences of the grammar end at a type check, so these are well typed. */
+    @Test
+    void answersNestedValuesInProportion() {
+        for (int iteration = 0; iteration < 500; iteration++) {
+            String type = "blob";
+            String value = "v";
+            for (int depth = random.nextInt(30); depth > 0 && value.length() < 20_000; depth--) {
+                String hinted = "(" + type + ")(" + value + ")";
+                value = switch (random.nextInt(type.startsWith("tuple") ? 3 : 5)) {
+                    case 0 -> "[" + value + "]";
+                    case 1 -> "{" + value + "}";
+                    case 2 -> "(" + value + ", null)";
+                    default -> hinted;
+                };
+                type = switch (value.equals(hinted) ? ' ' : value.charAt(0)) {
+                    case '[' -> "list<" + type + ">";
+                    case '{' -> "set<" + type + ">";
+                    case '(' -> "tuple<" + type + ", int>";
+                    default -> type;
+                };
+                type = type.startsWith("list") || type.startsWith("set") ? "frozen<" + type + ">" : type;
+            }
+            callInProportion("SELECT (" + type + ")(" + value + ") AS x FROM t");
+        }
+    }
+
+    @Test
+    void refusesNestingBehindUnmatchedBrackets() {
+        assertThat(client.getError(
+                        "BEGIN BATCH INSERT INTO t JSON " + ")".repeat(9_000) + "; INSERT INTO t (k) VALUES ("
+                                + "[".repeat(9_000) + "1" + "]".repeat(9_000) + "); APPLY BATCH"))
+                .contains("Nesting depth 33 exceeds");
+    }
+
+    @Test
+    void compilesNestedHintsAndStillChecksEach() {
+        String select = "SELECT key FROM system.local WHERE key = " + "(text)(".repeat(31) + "%s" + ")".repeat(31);
+
+        assertThat(client.select(select.formatted("'local'"))).containsExactly("'local'");
+        assertThat(client.getError(select.formatted("(ascii) 'é' /* no template */")))
+                .startsWith("INVALID");
+    }
+
+    /** The questions whether a type holds a decimal or a duration must visit a list's element type only once. */
+    @Test
+    void compilesDeeplyNestedListType() {
+        String lists = "frozen<list<".repeat(15) + "%s" + ">>".repeat(15);
+        client.run(
+                "CREATE TYPE u (f " + lists.formatted("int") + ")",
+                "CREATE TABLE n (k int PRIMARY KEY, v " + lists.formatted("frozen<u>") + ")");
+
+        for (int count = 0; count < 500; count++) {
+            assertThat(client.select("SELECT k FROM n WHERE v > [] ALLOW FILTERING /* " + count + " */"))
+                    .isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k FROM t WHERE v IN (|:a|, |) ALLOW FILTERING",
+                "SELECT (list<blob>) [|v|, |] AS x FROM t WHERE k = 1",
+                "UPDATE t SET m = {|1: :a|, |} WHERE k = 2 AND c = 1",
+                "UPDATE t SET |m[1] = :a|, | WHERE k = 2 AND c = 1",
+                "UPDATE t SET l = [|:a|, |] WHERE k = 2 AND c = 1",
+                "SELECT k FROM t WHERE |l CONTAINS :a| AND | ALLOW FILTERING",
+                "SELECT k FROM t WHERE l IN (|[0x01, :a]|, |) ALLOW FILTERING"
+            })
+    void refusesRepeatedValueBeforeBuildingIt(String pattern) {
+        ByteBuffer value = ByteBuffer.wrap("x".repeat(1 << 20).getBytes(UTF_8));
+        client.call(createQuery("INSERT INTO t (k, c, v) VALUES (1, 1, :a)", value));
+        String[] parts = pattern.split("\\|", -1);
+        IntFunction<Query> repeat = count -> createQuery(
+                parts[0] + String.join(parts[2], Collections.nCopies(count, parts[1])) + parts[3], value.duplicate());
+
+        assertThat(client.call(repeat.apply(4))).isNotInstanceOf(Error.class);
+        assertThat(TestClient.formatError(callWithin(700 * MEBIBYTE, repeat.apply(1_500))))
+                .matches("(INVALID.*exceeds the limit|OVERLOADED.*memory).*");
+    }
+
+    @Test
+    void refusesValueThatIsValidatedForEveryRow() {
+        client.run("CREATE TABLE s (k int PRIMARY KEY, e set<int>)");
+        ByteBuffer duplicates = ByteBuffer.allocate(4 + 8 * 100_000).putInt(100_000);
+        while (duplicates.hasRemaining()) {
+            duplicates.putInt(4).putInt(1);
+        }
+        String text = "UPDATE s SET e = :a WHERE k IN (" + join(10_000, ",", Integer::toString) + ")";
+
+        assertThat(TestClient.formatError(callWithin(4_000 * MEBIBYTE, createQuery(text, duplicates.flip()))))
+                .contains("process in one step");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UPDATE w SET e = :a WHERE k = 1", "SELECT k FROM w WHERE f = :a ALLOW FILTERING"})
+    void refusesEmptyTuplesThatExpandWhenSorted(String text) {
+        String tuple = "tuple<" + join(1_000, ",", _ -> "int") + ">";
+        client.run("CREATE TABLE w (k int PRIMARY KEY, e set<" + tuple + ">, f frozen<list<" + tuple + ">>)");
+        ByteBuffer emptyTuples = ByteBuffer.allocate(4 + 4 * 500_000).putInt(0, 500_000);
+
+        assertThat(TestClient.formatError(callWithin(200 * MEBIBYTE, createQuery(text, emptyTuples))))
+                .contains("omitted components");
+    }
+
+    @Test
+    void refusesManyMarkersOfALongType() {
+        client.run("CREATE TABLE w (k int PRIMARY KEY, e set<tuple<" + join(5_000, ",", _ -> "int") + ">>)");
+
+        assertThat(client.getError("UPDATE w SET e = {" + join(60_000, ",", _ -> "?") + "} WHERE k = 1"))
+                .contains("Total length of the names and types");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT k FROM t WHERE m[%s] = 1", "SELECT json[%s] FROM t"})
+    void keepsBoundedMemoryForLookahead(String pattern) {
+        long retainedBytes = measureRetainedBytes(() -> {
+            for (int count = 0; count < 1_000; count++) {
+                String expression = "1";
+                for (int depth = 0; depth < 30; depth++) {
+                    expression = List.of("[%s]", "{%s}", "f(%s)", "(1,%s)")
+                            .get(random.nextInt(4))
+                            .formatted(expression);
+                }
+                assertThat(callInProportion(pattern.formatted(expression))).isInstanceOf(Error.class);
+            }
+        });
+
+        assertThat(retainedBytes).isLessThan(30 * MEBIBYTE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DESCRIBE SCHEMA", "SELECT * FROM wide0"})
+    void evictsPlansByWhatTheyKeepOfTheSchema(String text) {
+        for (int table = 0; table < 5; table++) {
+            client.run("CREATE TABLE wide" + table + " (k int PRIMARY KEY, "
+                    + join(999, ",", column -> "c" + column + " int") + ")");
+        }
+
+        long retainedBytes = measureRetainedBytes(() -> {
+            for (int count = 0; count < 1_500; count++) {
+                client.prepare(text + " /* " + count + " */");
+            }
+        });
+
+        assertThat(retainedBytes).isLessThan(CqlSettings.DEFAULTS.statementCacheBytes() * 3 / 2);
+        Prepared last = client.prepare(text);
+        assertThat(client.call(TestClient.createExecute(last))).isNotInstanceOf(Unprepared.class);
+    }
+}
