@@ -20,6 +20,7 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
+import dev.tutti.cluster.marker.MarkerVoter;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -36,13 +37,14 @@ import dev.tutti.core.runtime.Rpc;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Wires the metadata log, Paxos and gossip together on the control loop, and lets other threads use them. */
-public final class ClusterMember implements ClusterService {
+public final class ClusterMember implements ClusterService, MarkerVoter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMember.class);
     private static final double SEED_CHECK_INTERVALS = 10;
     /** Lets the other nodes learn that this one has left, and so stop sending to it, before it stops. */
@@ -104,6 +106,7 @@ public final class ClusterMember implements ClusterService {
                 proposer,
                 new VoteStore(bootstrap.voteFile(), bootstrap.storedVote(), marker),
                 bootstrap.isNewDisk(),
+                settings.trustsTimedDiskProofs(),
                 board::isAlive);
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
@@ -158,9 +161,14 @@ public final class ClusterMember implements ClusterService {
                         .startMember(settings, relocationListener));
     }
 
-    /** Lets the acceptor vote as the last process did, since the marker proves that the disk has lost nothing. */
-    public void confirmVotes() {
-        context.loop().execute(acceptor::confirmVotes);
+    @Override
+    public void confirmVotes(BooleanSupplier isProofValid) {
+        context.loop().execute(() -> acceptor.confirmVotes(isProofValid));
+    }
+
+    @Override
+    public CompletableFuture<Void> revokeVotes() {
+        return CompletableFuture.runAsync(acceptor::revokeVotes, context.loop());
     }
 
     /** The operator's override: lets the acceptor vote although its disk may have lost votes. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param probeInterval the period of liveness probes, of which all of the module's timeouts are multiples
  * @param maxClockOffset how far the wall clock may be from the peers' before it is distrusted
  * @param maxProtocolVersion the newest version that this node offers; a lower one keeps the cluster from switching
+ * @param trustsTimedDiskProofs whether a peer's recent log position, or a minute's wait for absent acceptors, proves a
+ *     restarted disk. A rebooted node then serves and votes while another replica is down. Off by default, because an
+ *     old disk image passes these proofs; turn it on only where none is ever restored. See journal/bug-unnoticed-old-disk.md
  */
 public record ClusterSettings(
         String clusterName,
@@ -27,7 +30,8 @@ public record ClusterSettings(
         int minGraceSeconds,
         Duration probeInterval,
         Duration maxClockOffset,
-        int maxProtocolVersion) {
+        int maxProtocolVersion,
+        boolean trustsTimedDiskProofs) {
     public static final int MAX_RANGE_COUNT = 1 << 16;
 
     public static final ClusterSettings DEFAULT = new ClusterSettings(
@@ -40,7 +44,8 @@ public record ClusterSettings(
             30,
             Duration.ofSeconds(1),
             Duration.ofSeconds(1),
-            ProtocolVersions.SUPPORTED.newest());
+            ProtocolVersions.SUPPORTED.newest(),
+            false);
 
     public ClusterSettings {
         if (Integer.bitCount(rangeCount) != 1 || rangeCount < 2 || rangeCount > MAX_RANGE_COUNT) {
@@ -66,6 +71,22 @@ public record ClusterSettings(
                 minGraceSeconds,
                 probeInterval,
                 maxClockOffset,
-                maxProtocolVersion);
+                maxProtocolVersion,
+                trustsTimedDiskProofs);
+    }
+
+    public ClusterSettings withTimedDiskProofs(boolean newTrustsTimedDiskProofs) {
+        return new ClusterSettings(
+                clusterName,
+                dataCenter,
+                rack,
+                seeds,
+                replacedAddress,
+                rangeCount,
+                minGraceSeconds,
+                probeInterval,
+                maxClockOffset,
+                maxProtocolVersion,
+                newTrustsTimedDiskProofs);
     }
 }

@@ -38,6 +38,7 @@ final class TestCluster {
         final SimulatedMachine machine;
         String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
+        boolean trustsTimedDiskProofs = true;
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();
         ClusterMember relocatingMember;
@@ -57,7 +58,17 @@ final class TestCluster {
             var rpc = new Rpc(loop, process.getTransport(Endpoint.CONTROL_SHARD));
             Duration second = Duration.ofSeconds(1);
             var nodeSettings = new ClusterSettings(
-                    "test", "dc1", rack, seeds, replacedAddress, rangeCount, 30, second, second, protocolVersion);
+                    "test",
+                    "dc1",
+                    rack,
+                    seeds,
+                    replacedAddress,
+                    rangeCount,
+                    30,
+                    second,
+                    second,
+                    protocolVersion,
+                    trustsTimedDiskProofs);
             var fileSystem = process.getFileSystem();
             startup = Futures.callOn(
                             loop,

@@ -36,6 +36,8 @@ class UpgradeTest {
     void refusesTheOldReleaseAfterTheSwitchEvenOnADiskThatMissedIt() {
         restart(NEW_VERSION, first, second);
         first.machine.killProcess();
+        // These nodes have no marker.
+        third.trustsTimedDiskProofs = true;
         restart(NEW_VERSION, third);
         cluster.waitUntil(Duration.ofMinutes(3), () -> second.getMetadata().getProtocolVersion() == NEW_VERSION);
         first.protocolVersion = OLD_VERSION;

@@ -8,6 +8,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.convergence.ConvergenceResharder;
+import dev.tutti.replication.convergence.recovery.MarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.request.Coordinator;
 import dev.tutti.replication.request.DataService;
@@ -96,20 +97,29 @@ public final class DataNode {
                         environment
                                 .clusterIdListener()
                                 .accept(cluster.getMetadata().getIdentity().id());
-                        return inspectDisk(environment, cluster)
+                        return inspectDisk(environment, settings, cluster)
                                 .thenCompose(disk -> startShards(environment, settings, rpc, cluster, disk));
                     });
         });
     }
 
-    private static CompletableFuture<NodeDisk> inspectDisk(NodeEnvironment environment, ClusterMember cluster) {
+    private static CompletableFuture<NodeDisk> inspectDisk(
+            NodeEnvironment environment, NodeSettings settings, ClusterMember cluster) {
         Path identityFile = environment.dataDirectory().resolve("cluster").resolve("identity");
-        return environment
-                .control()
-                .eventLoop()
+        EventLoop controlLoop = environment.control().eventLoop();
+        var markerChecks = new MarkerChecks(
+                cluster,
+                controlLoop.getClock(),
+                settings.convergence(),
+                environment.shards().size());
+        return controlLoop
                 .submitBlocking(WorkClass.LOG, () -> environment.fileSystem().getFileIdentity(identityFile))
                 .thenApply(fileIdentity -> new NodeDisk(
-                        environment.marker(), fileIdentity, environment.shards().size(), cluster::confirmVotes));
+                        environment.marker(),
+                        fileIdentity,
+                        markerChecks,
+                        cluster,
+                        settings.cluster().trustsTimedDiskProofs()));
     }
 
     private static CompletableFuture<DataNode> startShards(

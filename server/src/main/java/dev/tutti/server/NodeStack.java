@@ -45,6 +45,7 @@ public final class NodeStack implements AutoCloseable {
     private final NodeThreads threads;
     private final InternodeNetwork network;
     private DiskMarker marker = DiskMarker.createVolatile();
+    private boolean isMarkerDisabled;
 
     /** @param failureListener told of an exception that stopped an event loop */
     public NodeStack(String threadNamePrefix, Configuration configuration, Consumer<Throwable> failureListener) {
@@ -91,15 +92,22 @@ public final class NodeStack implements AutoCloseable {
         threads.demoteLoops();
     }
 
+    /** Makes {@link #startServices} leave marker_directory alone. */
+    public void disableMarker() {
+        isMarkerDisabled = true;
+    }
+
     /** Opens the internode port, joins the cluster and recovers the data. */
     public CompletableFuture<Services> startServices(
             FileSystem fileSystem, Path dataDirectory, Consumer<ClusterMember> relocationListener) throws IOException {
         network.listen();
-        marker = MarkerFiles.openMarker(
-                fileSystem,
-                configuration.node().markerDirectory(),
-                configuration.node().listenAddress(),
-                dataDirectory);
+        marker = isMarkerDisabled
+                ? DiskMarker.createVolatile()
+                : MarkerFiles.openMarker(
+                        fileSystem,
+                        configuration.node().markerDirectory(),
+                        configuration.node().listenAddress(),
+                        dataDirectory);
         List<NettyEventLoop> shardLoops = threads.getShardLoops();
         var environment = new NodeEnvironment(
                 new NodeEnvironment.Loop(getControlLoop(), network.getTransport(Endpoint.CONTROL_SHARD)),

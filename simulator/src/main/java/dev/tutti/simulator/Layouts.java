@@ -117,7 +117,8 @@ public final class Layouts {
                 MIN_GRACE_SECONDS,
                 probeInterval,
                 MAX_CLOCK_OFFSET,
-                ClusterSettings.DEFAULT.maxProtocolVersion());
+                ClusterSettings.DEFAULT.maxProtocolVersion(),
+                defaults.trustsTimedDiskProofs());
     }
 
     /** Returns one of the sizes, in bytes. */

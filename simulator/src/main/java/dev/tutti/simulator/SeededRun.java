@@ -61,10 +61,11 @@ public final class SeededRun {
     private static void runPhases(Simulation simulation, FaultProfile profile, History history) {
         RandomGenerator random = simulation.createRandom();
         ClusterLayout layout = Layouts.drawLayout(random);
-        while (profile == FaultProfile.OLD_DISKS && !FaultSchedule.canLoseCopy(layout)) {
+        while (profile.favoursOldDisks() && !FaultSchedule.canLoseCopy(layout)) {
             layout = Layouts.drawLayout(random);
         }
-        var cluster = new SimulatedCluster(simulation, layout, history);
+        var cluster = new SimulatedCluster(
+                simulation, profile == FaultProfile.TIMED_PROOFS ? layout.withTimedDiskProofs() : layout, history);
         LOGGER.info("{}", cluster.getLayout());
         cluster.form();
 

@@ -8,20 +8,22 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.event.Level;
 
 class SeededRunTest {
-    private static final int SEED_COUNT = 400;
     private static final int REPLAYED_SEED_COUNT = 10;
 
-    @Test
-    void keepsEveryPromiseOnFixedSeeds() {
-        List<String> failures = LongStream.range(0, SEED_COUNT)
+    @ParameterizedTest
+    @CsvSource({"MIXED, 400", "OLD_DISKS, 150", "TIMED_PROOFS, 50"})
+    void keepsEveryPromiseOnFixedSeeds(FaultProfile profile, int seedCount) {
+        List<String> failures = LongStream.range(0, seedCount)
                 .parallel()
-                .mapToObj(seed -> SeededRun.run(seed, FaultProfile.MIXED, Level.ERROR))
+                .mapToObj(seed -> SeededRun.run(seed, profile, Level.ERROR))
                 .filter(result -> result.failure() != null)
-                .map(result -> "bin/simulate --replay " + result.seed() + ": " + result.failure())
+                .map(result ->
+                        "bin/simulate --profile " + profile + " --replay " + result.seed() + ": " + result.failure())
                 .toList();
         assertThat(failures).isEmpty();
     }

@@ -77,7 +77,6 @@ final class RumorExchange {
                     link.acknowledgedSequence = isFullTable || ack.bootId() == link.peerBootId ? sentSequence : 0;
                     link.peerBootId = ack.bootId();
                     link.receivedSequence = ack.sequence();
-                    mergeRumors(ack.rumors());
                     return ack.epoch();
                 });
     }
@@ -109,6 +108,8 @@ final class RumorExchange {
         return context.rpc()
                 .call(target, GossipProtocol.PING, ping, timeoutNanos)
                 .thenApply(ack -> {
+                    // A shard that sees the clock confirmed by this peer must also see the peer alive.
+                    mergeRumors(ack.rumors());
                     clockMonitor.recordSample(nodeId, ack.wallMicros(), sendNanos);
                     clusterClock.adoptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ public final class Acceptor {
     private final EpochFetcher fetcher;
     private final Proposer proposer;
     private final VoteStore store;
+    private final boolean trustsTimedDiskProofs;
     private final IntPredicate isAlive;
     private final AcceptorFence fence;
 
@@ -53,11 +55,13 @@ public final class Acceptor {
             Proposer proposer,
             VoteStore store,
             boolean isNewDisk,
+            boolean trustsTimedDiskProofs,
             IntPredicate isAlive) {
         this.context = context;
         this.fetcher = fetcher;
         this.proposer = proposer;
         this.store = store;
+        this.trustsTimedDiskProofs = trustsTimedDiskProofs;
         this.isAlive = isAlive;
         fence = new AcceptorFence(store::recordCompleteEpoch);
         if (isNewDisk) {
@@ -77,9 +81,15 @@ public final class Acceptor {
         return metadata.getAcceptorIds().contains(context.localNodeId()) && fence.isFenced(metadata.getEpoch() + 1);
     }
 
-    /** See {@link dev.tutti.cluster.ClusterMember#confirmVotes}. */
-    public void confirmVotes() {
-        fence.liftFrom(store.getInheritedCompleteEpoch());
+    /** See {@link dev.tutti.cluster.marker.MarkerVoter#confirmVotes}. */
+    public void confirmVotes(BooleanSupplier isProofValid) {
+        fence.setMarkerProof(store.getInheritedCompleteEpoch(), isProofValid);
+    }
+
+    /** See {@link dev.tutti.cluster.marker.MarkerVoter#revokeVotes}. */
+    public void revokeVotes() {
+        fence.setMarkerProof(VoteStore.NO_EPOCH, () -> false);
+        maybeStartRecovery();
     }
 
     /** See {@link dev.tutti.cluster.ClusterMember#trustVotes}. */
@@ -130,6 +140,8 @@ public final class Acceptor {
             if (isFenced && ballot != null) {
                 hasRefusedBallot = true;
                 lostNodeIds.addAll(request.lostNodeIds());
+                // The marker's proof may have been withdrawn since the last attempt.
+                maybeStartRecovery();
             }
             return CompletableFuture.completedFuture(
                     new VoteResponse(context.localNodeId(), headEpoch, false, isFenced, vote));
@@ -229,7 +241,8 @@ public final class Acceptor {
         if (AcceptorFence.coversEveryMajority(acceptorCount, lostCount, responses)) {
             return true;
         }
-        boolean isVouchedFor = hasRefusedBallot
+        boolean isVouchedFor = trustsTimedDiskProofs
+                && hasRefusedBallot
                 && !store.isDamaged()
                 && context.getNowNanos() - startNanos >= context.toNanos(VOUCH_DELAY_INTERVALS)
                 && base.getAcceptorIds().stream().filter(isAlive::test).count() <= responses.size() + 1

@@ -2,6 +2,7 @@ package dev.tutti.cluster.paxos;
 
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -17,6 +18,10 @@ final class AcceptorFence {
     /** Votes in this epoch and all later ones are complete. */
     private long firstCompleteEpoch = VoteStore.NO_EPOCH;
 
+    /** The same according to the marker, which counts only while isMarkerProofValid. */
+    private long firstMarkedEpoch = VoteStore.NO_EPOCH;
+
+    private BooleanSupplier isMarkerProofValid = () -> false;
     private final LongConsumer completeEpochListener;
 
     AcceptorFence(LongConsumer completeEpochListener) {
@@ -24,7 +29,9 @@ final class AcceptorFence {
     }
 
     boolean isFenced(long epoch) {
-        return epoch != recoveredEpoch && epoch < firstCompleteEpoch;
+        return epoch != recoveredEpoch
+                && epoch < firstCompleteEpoch
+                && (epoch < firstMarkedEpoch || !isMarkerProofValid.getAsBoolean());
     }
 
     /**
@@ -63,7 +70,19 @@ final class AcceptorFence {
 
     void liftFrom(long epoch) {
         firstCompleteEpoch = Math.min(firstCompleteEpoch, epoch);
-        completeEpochListener.accept(firstCompleteEpoch);
+        publishCompleteEpoch();
+    }
+
+    /** Replaces the marker's proof, which covers the votes from epoch on whenever isValid returns true. */
+    void setMarkerProof(long epoch, BooleanSupplier isValid) {
+        firstMarkedEpoch = epoch;
+        isMarkerProofValid = isValid;
+        publishCompleteEpoch();
+    }
+
+    /** The next process has its witnesses check the marker again. */
+    private void publishCompleteEpoch() {
+        completeEpochListener.accept(Math.min(firstCompleteEpoch, firstMarkedEpoch));
     }
 
     private static long countUnfenced(List<VoteResponse> responses) {

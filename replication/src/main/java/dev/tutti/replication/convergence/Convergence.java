@@ -49,9 +49,12 @@ public interface Convergence {
     /**
      * Returns false until a new or rebuilding copy has discarded its old atoms. One of those could supersede a part of
      * a write admitted meanwhile, and the discard would then leave only the rest of that write. After a restart, it is
-     * also false until the marker or a peer has shown that the seal is not that of an old disk.
+     * also false until the marker or the peers have shown that the seal is not that of an old disk.
      */
     boolean canAdmitWrites(int keyspaceId, int range);
+
+    /** Call this before serving a request from address. A node that is reachable must check a restarted disk first. */
+    void recordContact(String address);
 
     /**
      * Returns whether this replica's acknowledgement may count toward a quorum. A replica should admit writes even

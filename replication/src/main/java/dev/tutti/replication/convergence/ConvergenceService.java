@@ -15,6 +15,7 @@ import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.pull.TransferProgress;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.Discarder;
+import dev.tutti.replication.convergence.recovery.MarkerChecks.UncheckedNode;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RackWitnesses;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
@@ -28,6 +29,7 @@ import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.Peer;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -37,9 +39,11 @@ import dev.tutti.replication.transfer.TransferCounters;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Wires one shard's anti-entropy together and drives it. Each tick seals, persists and starts the rounds that are due;
@@ -124,7 +128,10 @@ public final class ConvergenceService implements Convergence {
                     partitionRepairer.start();
                     return CompletableFuture.allOf(rounds.runAllRounds(), rackWitnesses.start());
                 })
-                .thenCompose(_ -> disk.awaitFirstContacts())
+                .thenCompose(_ -> {
+                    publishUncheckedNodes();
+                    return disk.awaitFirstContacts();
+                })
                 .thenComposeAsync(_ -> sealAndPersist(), context.loop())
                 .thenCompose(_ -> rounds.runRoundsForUnsafeSeals())
                 .thenRun(() -> {
@@ -188,6 +195,11 @@ public final class ConvergenceService implements Convergence {
         if (replica != null) {
             replica.recordLostWrite(context.getRandom());
         }
+    }
+
+    @Override
+    public void recordContact(String address) {
+        rollbacks.recordContact(address);
     }
 
     @Override
@@ -285,7 +297,8 @@ public final class ConvergenceService implements Convergence {
                 readiness.getRebuiltRangeCount(),
                 auditor.getAuditedRangeCount(),
                 auditor.getLostRowCount());
-        return new StatusReporter(context, table, pulls).createStatus(updater.getLag(), counters);
+        return new StatusReporter(context, table, pulls, disk.getMarkerChecks())
+                .createStatus(updater.getLag(), counters);
     }
 
     private boolean isReady(int keyspaceId, int range) {
@@ -324,6 +337,7 @@ public final class ConvergenceService implements Convergence {
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
         rackWitnesses.onTick();
+        publishUncheckedNodes();
         rollbacks.startEpochConfirmationIfNeeded();
         waiters.completeWaiters();
         readiness.reportFills();
@@ -354,7 +368,25 @@ public final class ConvergenceService implements Convergence {
         return lastAdmittedStamp >= sealer.getLagStamp() ? Pace.ACTIVE : Pace.IDLE;
     }
 
+    /** Once its peers have confirmed or rebuilt every range, the shard needs no further check of the marker. */
+    private void publishUncheckedNodes() {
+        boolean isConfirmed = !table.getReplicas().isEmpty()
+                && table.countReplicas(state -> state != ReplicaState.READY && state.getPhase() != Phase.FILLING) == 0;
+        List<UncheckedNode> nodes = isConfirmed
+                ? List.of()
+                : Stream.concat(
+                                table.getPeers().stream()
+                                        .filter(peer -> !peer.hasCheckedDisk() && !peer.isDeclaredDead())
+                                        .map(peer -> new UncheckedNode(peer.nodeId, peer.endpoint.address())),
+                                rackWitnesses.streamUncheckedNodes())
+                        .distinct()
+                        .toList();
+        disk.getMarkerChecks()
+                .setUncheckedNodes(context.rpc().getLocalEndpoint().shard(), nodes);
+    }
+
     private void requestProgress() {
+        publishUncheckedNodes();
         scheduleRequestedRounds();
         updater.requestDispatch();
     }

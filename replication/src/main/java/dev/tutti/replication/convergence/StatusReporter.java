@@ -8,6 +8,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.Move;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnavailableRanges;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
 import dev.tutti.replication.convergence.pull.PullScheduler;
+import dev.tutti.replication.convergence.recovery.MarkerChecks;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -22,7 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Describes a shard's convergence state for operators. Confined to the shard's event loop. */
-record StatusReporter(ConvergenceContext context, ReplicaTable table, PullScheduler pulls) {
+record StatusReporter(ConvergenceContext context, ReplicaTable table, PullScheduler pulls, MarkerChecks markerChecks) {
     ConvergenceStatus createStatus(LagTally lag, Counters counters) {
         // A node that has reached no peer since its start has no cluster time, and would report a lag of zero.
         long nowMicros = context.sealClock().isSet()
@@ -113,7 +114,11 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
         var ranges = new UnavailableRanges(keyspace.keyspaceId, new BitSet(), new BitSet());
         for (RangeReplica replica : keyspace.getReplicas()) {
             ranges.unreadable().set(replica.range, replica.getReadReadiness() == ReadReadiness.NOT_READY);
-            ranges.unwritable().set(replica.range, replica.getPhase() == Phase.REBUILDING);
+            ranges.unwritable()
+                    .set(
+                            replica.range,
+                            replica.getPhase() == Phase.REBUILDING
+                                    || (replica.getPhase() == Phase.WHOLE && !replica.hasSafeSeal()));
         }
         return ranges;
     }
@@ -145,8 +150,12 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
 
     private String describeUnreadiness(RangeReplica replica, LagTally lag) {
         String reason = switch (replica.getState()) {
-            case UNCONFIRMED -> "restarted, and no marker or peer has confirmed the disk yet";
-            case VOUCHED -> "restarted with a proven disk, so they answer when a quorum needs them";
+            case UNCONFIRMED -> "restarted, and neither the marker nor all other replicas have confirmed the disk yet";
+            case VOUCHED ->
+                replica.getReadReadiness() == ReadReadiness.VOUCHED
+                        ? "restarted with a proven disk, so they answer when a quorum needs them"
+                        : "restarted, and the marker counts once the disk is checked by "
+                                + String.join(", ", markerChecks.listAwaitedAddresses());
             case FILL_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
@@ -166,7 +175,9 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
         reason += "; waiting for " + String.join(", ", unreachable);
         if (replica.getReadReadiness() == ReadReadiness.NOT_READY && lag.lacksQuorum(replica.keyspace)) {
             reason += "; there is no quorum until then";
-            reason += replica.getPhase() == Phase.WHOLE ? ". If the disk is no old copy, run `tutti trust-disk`" : "";
+            reason += replica.getPhase() == Phase.WHOLE
+                    ? ". If they cannot start and the disk is no old copy, run `tutti trust-disk`"
+                    : "";
         }
         return reason;
     }

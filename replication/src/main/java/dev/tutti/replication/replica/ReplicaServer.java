@@ -57,6 +57,7 @@ public final class ReplicaServer {
 
     private void handleWrite(Endpoint sender, ByteReader payload) {
         var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
+        shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
         Mutation mutation = Mutation.readFrom(payload);
         Mutation.Times times = mutation.computeTimes();
@@ -69,6 +70,7 @@ public final class ReplicaServer {
 
     private void handleRead(Endpoint sender, ByteReader payload) {
         var responder = new RemoteResponder(sender, MessageType.READ_RESPONSE, payload);
+        shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
         ReplicaRead request = ReplicaRead.readFrom(payload);
         var read = new QueuedRead(fence, request, responder);

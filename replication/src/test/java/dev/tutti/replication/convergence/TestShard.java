@@ -10,6 +10,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.marker.DiskMarker;
+import dev.tutti.cluster.marker.MarkerVoter;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnKind;
@@ -32,6 +33,7 @@ import dev.tutti.replication.TestRows;
 import dev.tutti.replication.convergence.pull.Pull;
 import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.purge.PurgeRules;
+import dev.tutti.replication.convergence.recovery.MarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -57,6 +59,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -71,6 +74,7 @@ public final class TestShard {
     public static final Duration GRACE = Duration.ofSeconds(60);
     public static final ConvergenceSettings SETTINGS = ConvergenceSettings.createTiny(Duration.ofMillis(100));
 
+    public final SimulatedProcess process;
     public final ConvergenceContext context;
     public final ReplicaTable table;
     public final PurgeRules purgeRules;
@@ -85,8 +89,12 @@ public final class TestShard {
 
     /** @param nodeId 1 or 2 */
     public TestShard(Simulation simulation, int nodeId, StartKind startKind) {
+        this(simulation, nodeId, startKind, false);
+    }
+
+    public TestShard(Simulation simulation, int nodeId, StartKind startKind, boolean trustsTimedProofs) {
         this.simulation = simulation;
-        SimulatedProcess process = simulation.addMachine("10.0.0." + nodeId).startProcess();
+        process = simulation.addMachine("10.0.0." + nodeId).startProcess();
         EventLoop loop = process.getLoop(0);
         var scheduler = new ImmediateBackgroundScheduler(loop);
         var host = new NodeStorage.Host(loop, scheduler);
@@ -105,8 +113,12 @@ public final class TestShard {
         context = new ConvergenceContext(SETTINGS, transfer, createCluster(loop, nodeId, startKind), () -> metadata);
         store = new StateStore(storage);
         table = new ReplicaTable(context, 1);
-        rollbacks =
-                new RollbackDetector(context, table, store, new NodeDisk(DiskMarker.createVolatile(), 0, 1, () -> {}));
+        var markerChecks = new MarkerChecks(context.cluster(), loop.getClock(), SETTINGS, 1);
+        rollbacks = new RollbackDetector(
+                context,
+                table,
+                store,
+                new NodeDisk(DiskMarker.createVolatile(), 0, markerChecks, new NoVoter(), trustsTimedProofs));
         purgeRules = new PurgeRules(context, table);
         sealer = new Sealer(context, table, store, purgeRules);
         rounds = new RoundRunner(context, table, store, sealer, rollbacks, () -> false, () -> {});
@@ -219,6 +231,16 @@ public final class TestShard {
                     return result;
                 })
                 .rows();
+    }
+
+    private static final class NoVoter implements MarkerVoter {
+        @Override
+        public void confirmVotes(BooleanSupplier isProofValid) {}
+
+        @Override
+        public CompletableFuture<Void> revokeVotes() {
+            return CompletableFuture.completedFuture(null);
+        }
     }
 
     private static ClusterService createCluster(EventLoop loop, int nodeId, StartKind startKind) {

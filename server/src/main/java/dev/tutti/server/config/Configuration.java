@@ -78,10 +78,13 @@ public record Configuration(
             SettingsBinder binder, Map<String, String> values, NodeOptions node, HeapDivision memory) {
         ClusterSettings cluster = binder.bind(
                 "cluster.",
-                ClusterSettings.DEFAULT.withNode(node.rack(), node.seeds(), node.findReplacedAddress()),
+                ClusterSettings.DEFAULT
+                        .withNode(node.rack(), node.seeds(), node.findReplacedAddress())
+                        .withTimedDiskProofs(node.trustTimedDiskProofs()),
                 "rack",
                 "seeds",
-                "replacedAddress");
+                "replacedAddress",
+                "trustsTimedDiskProofs");
         if (!ProtocolVersions.SUPPORTED.contains(cluster.maxProtocolVersion())) {
             throw new ConfigurationException("cluster.max_protocol_version=" + cluster.maxProtocolVersion()
                     + " is unknown to this release, which speaks " + ProtocolVersions.SUPPORTED);

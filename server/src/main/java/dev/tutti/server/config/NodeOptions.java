@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param listenAddress the address of all three ports, and the node's name in the cluster
  * @param seeds the nodes to contact first; none means listenAddress
  * @param markerDirectory memory-backed storage for the record that confirms a restart without a reboot
+ * @param trustTimedDiskProofs see {@link dev.tutti.cluster.ClusterSettings#trustsTimedDiskProofs}
  * @param replace whether to take over the identity last seen at listenAddress, with an empty disk
  * @param replaceAddress the same for the identity last seen at another address
  * @param insecure whether the node may listen beyond loopback without credentials
@@ -26,6 +27,7 @@ public record NodeOptions(
         String rack,
         Path dataDirectory,
         Path markerDirectory,
+        boolean trustTimedDiskProofs,
         boolean replace,
         @Nullable String replaceAddress,
         boolean insecure,
@@ -38,6 +40,7 @@ public record NodeOptions(
             "rack1",
             Path.of("tutti-data"),
             Path.of("/dev/shm"),
+            false,
             false,
             null,
             false,

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,11 +21,14 @@ public final class MarkerFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFiles.class);
     private static final Path KERNEL_BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
+    /** A marker on any other type could be restored with an image of its volume. */
+    private static final Set<String> MEMORY_FILE_SYSTEM_TYPES = Set.of("tmpfs", "ramfs", "devtmpfs");
+
     private MarkerFiles() {}
 
     /**
      * Opens the marker of the node at listenAddress and dataDirectory, in this user's subdirectory of markerDirectory.
-     * If none exists and none can be created, the node runs without.
+     * The node runs without one if that is not memory-backed, or if none exists and none can be created.
      *
      * @throws IOException if a marker exists but cannot be updated, since it would then vouch for an earlier state
      */
@@ -37,24 +41,33 @@ public final class MarkerFiles {
         boolean hasMarker = Files.exists(file);
         try {
             String kernelBootId = Files.readString(KERNEL_BOOT_ID_FILE);
-            createPrivateDirectory(directory);
+            Files.createDirectories(
+                    directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+            String type = Files.getFileStore(directory).type();
+            if (!MEMORY_FILE_SYSTEM_TYPES.contains(type)) {
+                return runWithoutMarker(
+                        markerDirectory, "its file system has type=" + type + ", but must be tmpfs or ramfs");
+            }
+            requirePrivateDirectory(directory);
             return DiskMarker.open(fileSystem, file, kernelBootId);
         } catch (IOException e) {
             if (hasMarker) {
                 throw new IOException("cannot update the disk marker " + file + "; fix that, or delete it: " + e, e);
             }
-            LOGGER.warn(
-                    "No marker in marker_directory={}, so only peers can confirm a restart: {}",
-                    markerDirectory,
-                    e.toString());
-            return DiskMarker.createVolatile();
+            return runWithoutMarker(markerDirectory, e.toString());
         }
     }
 
+    private static DiskMarker runWithoutMarker(Path markerDirectory, String cause) {
+        LOGGER.warn(
+                "No marker in marker_directory={}, so every restart waits for all other replicas: {}",
+                markerDirectory,
+                cause);
+        return DiskMarker.createVolatile();
+    }
+
     /** Whoever can write a marker can make the node trust an old disk. */
-    private static void createPrivateDirectory(Path directory) throws IOException {
-        Files.createDirectories(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    private static void requirePrivateDirectory(Path directory) throws IOException {
         var attributes = Files.readAttributes(directory, PosixFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
         if (!attributes.owner().equals(Files.getOwner(Path.of("/proc/self")))
                 || attributes.permissions().contains(PosixFilePermission.GROUP_WRITE)

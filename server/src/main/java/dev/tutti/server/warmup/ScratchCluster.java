@@ -138,6 +138,7 @@ final class ScratchCluster implements AutoCloseable {
         var startup = new CompletableFuture<NodeStack.Services>();
         var stack = new NodeStack("warm-up", configureNode(address), startup::completeExceptionally);
         nodes.add(new Node(address, stack, startup));
+        stack.disableMarker();
         if (isLowPriority) {
             stack.demoteLoops();
         }
@@ -152,7 +153,6 @@ final class ScratchCluster implements AutoCloseable {
         var values = new HashMap<>(SETTINGS);
         values.put("listen_address", address);
         values.put("rack", address);
-        values.put("marker_directory", directory.toString());
         // A short interval speeds up the start, but loops that wait for a busy CPU would miss it.
         values.put("cluster.probe_interval", isLowPriority ? "1s" : "300ms");
         values.put(

@@ -2,6 +2,7 @@ package dev.tutti.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import dev.tutti.cluster.marker.DiskMarker;
 import java.io.IOException;
@@ -13,14 +14,34 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 @EnabledOnOs(OS.LINUX)
 class MarkerFilesTest {
     private final DiskFileSystem fileSystem = new DiskFileSystem();
 
-    @TempDir
+    @TempDir(factory = MemoryBackedFactory.class)
     Path directory;
+
+    static final class MemoryBackedFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            return Files.createTempDirectory(Path.of("/dev/shm"), "tutti-test-");
+        }
+    }
+
+    @Test
+    void runsWithoutMarkerInDirectoryThatIsNotMemoryBacked() throws IOException {
+        Path diskDirectory = Files.createTempDirectory(Path.of("target"), "marker-");
+        assumeThat(Files.getFileStore(diskDirectory).type()).isNotIn("tmpfs", "ramfs");
+
+        assertThat(replaceValue(diskDirectory, "data", 1)).isEmpty();
+        assertThat(replaceValue(diskDirectory, "data", 2)).isEmpty();
+    }
 
     @Test
     void keepsValuesForSameDataDirectoryOnly() throws IOException {
@@ -50,13 +71,13 @@ class MarkerFilesTest {
     }
 
     @Test
-    void tellsCopiedFileFromRenamedOne() throws IOException {
-        Path file = Files.writeString(directory.resolve("identity"), "content");
+    void tellsCopiedFileFromRenamedOne(@TempDir Path dataDirectory) throws IOException {
+        Path file = Files.writeString(dataDirectory.resolve("identity"), "content");
         long identity = fileSystem.getFileIdentity(file);
-        Path copy = Files.copy(file, directory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+        Path copy = Files.copy(file, dataDirectory.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
 
         assertThat(fileSystem.getFileIdentity(copy)).isNotEqualTo(identity);
-        assertThat(fileSystem.getFileIdentity(Files.move(file, directory.resolve("renamed"))))
+        assertThat(fileSystem.getFileIdentity(Files.move(file, dataDirectory.resolve("renamed"))))
                 .isEqualTo(identity);
     }
 

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.cluster;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import java.time.Duration;
@@ -19,6 +20,14 @@ public record ClusterLayout(
         Duration maxDiskLatency,
         NodeSettings settings) {
     public ClusterLayout withConvergence(ConvergenceSettings convergence) {
+        return withSettings(settings.cluster(), convergence);
+    }
+
+    public ClusterLayout withTimedDiskProofs() {
+        return withSettings(settings.cluster().withTimedDiskProofs(true), settings.convergence());
+    }
+
+    private ClusterLayout withSettings(ClusterSettings cluster, ConvergenceSettings convergence) {
         return new ClusterLayout(
                 nodeCount,
                 rackCount,
@@ -26,6 +35,6 @@ public record ClusterLayout(
                 replicationFactor,
                 graceSeconds,
                 maxDiskLatency,
-                new NodeSettings(settings.cluster(), settings.storageByRangeCount(), convergence, settings.request()));
+                new NodeSettings(cluster, settings.storageByRangeCount(), convergence, settings.request()));
     }
 }

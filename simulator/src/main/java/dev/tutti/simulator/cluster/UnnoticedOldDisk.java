@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the one restore that the guarantees exclude: a block-level image across a reboot, when some peer has witnessed
+ * Tracks the one restore that trust_timed_disk_proofs excludes from the guarantees: a block-level image across a reboot, when some peer has witnessed
  * nothing later. Until all peers have confirmed that disk, a QUORUM request may miss what it has lost, and nothing else.
  */
 public final class UnnoticedOldDisk {

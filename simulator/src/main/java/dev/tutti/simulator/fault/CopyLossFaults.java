@@ -39,9 +39,15 @@ final class CopyLossFaults {
     private static final int FLIPS_PER_SORTED_FILE = 4;
     private static final long MAX_STALL_NANOS = 2_000_000_000;
     private static final int MAX_BACKUP_COUNT = 3;
+    private static final long WITNESS_DELAY_NANOS = 3_500_000_000L;
 
     private record Backup(
-            SimulatedNode node, long diskId, SimulatedDisk.Image image, long creationMicros, long creationNanos) {}
+            SimulatedNode node,
+            long diskId,
+            SimulatedDisk.Image image,
+            MarkerRestore marker,
+            long creationMicros,
+            long creationNanos) {}
 
     private final SimulatedCluster cluster;
     private final History history;
@@ -128,7 +134,7 @@ final class CopyLossFaults {
             timer.runLater(() -> {
                 Backup backup = createBackup(node);
                 timer.runLater(() -> {
-                    restoreDetectably(backup);
+                    restoreImage(backup);
                     isolateNodes(
                             Stream.concat(isolated.stream(), Stream.of(node)).toList());
                     afterRestore.accept(isolated);
@@ -159,6 +165,7 @@ final class CopyLossFaults {
                 node,
                 member == null ? 0 : member.diskId(),
                 node.getMachine().getDisk().createImage(),
+                new MarkerRestore(cluster, node),
                 cluster.getTrueWallMicros(),
                 cluster.getSimulation().getNowNanos());
     }
@@ -222,27 +229,51 @@ final class CopyLossFaults {
         return true;
     }
 
-    /** Half of the restores leave no local evidence, so that only the peers' witnesses and watermarks reveal them. */
+    /**
+     * Restores by files or by blocks, with or without a reboot. Half of the restores leave no local evidence. If
+     * {@link MarkerRestore} allows, half of the others restore the marker too.
+     */
     private void restoreImage(Backup backup) {
-        if (random.nextBoolean()) {
-            if (!isWitnessedByAllPeers(backup)) {
-                cluster.getUnnoticedOldDisk().recordRestore(backup.node(), backup.creationNanos());
-            }
-            restoreDisk(backup, true, true);
-        } else {
-            restoreDetectably(backup);
+        boolean isUntraceable = random.nextBoolean();
+        if (!isUntraceable && random.nextBoolean() && tryRestoreWithMarker(backup)) {
+            return;
         }
+        boolean isReboot = isUntraceable || random.nextBoolean();
+        boolean isBlockLevel = isUntraceable || random.nextBoolean();
+        // A power loss can still erase the marker before the next start has recorded its verdict.
+        if (cluster.getLayout().settings().cluster().trustsTimedDiskProofs()
+                && isBlockLevel
+                && !isWitnessedByAllPeers(backup)) {
+            cluster.getUnnoticedOldDisk().recordRestore(backup.node(), backup.creationNanos());
+        }
+        restoreDisk(backup, isReboot, isBlockLevel);
     }
 
     /**
-     * Restores in any way that the guarantees cover: by files or by blocks, with or without a reboot. They exclude one
-     * case, a block-level image across a reboot when a peer has witnessed nothing later, which DiskProofTest delimits.
+     * Copies a disk with its marker, and gives the peers time to witness a later position. If they have, restores both and
+     * starts the node while all others are down.
      */
-    private void restoreDetectably(Backup backup) {
-        boolean isReboot = random.nextBoolean();
-        // A power loss since the last start has erased the marker too.
-        boolean hasMarker = !isReboot && backup.node().isServing();
-        restoreDisk(backup, isReboot, hasMarker ? random.nextBoolean() : isWitnessedByAllPeers(backup));
+    void restoreOldDiskWithMarker() {
+        drawTargetNode().ifPresent(node -> {
+            Backup backup = createBackup(node);
+            timer.runAfter(WITNESS_DELAY_NANOS, () -> {
+                if (!tryRestoreWithMarker(backup)) {
+                    restoreImage(backup);
+                } else {
+                    cluster.getNodes().forEach(other -> other.getMachine().killProcess());
+                    node.start();
+                }
+            });
+        });
+    }
+
+    private boolean tryRestoreWithMarker(Backup backup) {
+        if (!isWitnessedByAllPeers(backup) || !backup.marker().canRestore()) {
+            return false;
+        }
+        restoreDisk(backup, false, true);
+        backup.marker().restoreMarker();
+        return true;
     }
 
     private void restoreDisk(Backup backup, boolean isReboot, boolean isBlockLevel) {

@@ -6,5 +6,12 @@ public enum FaultProfile {
     MIXED,
 
     /** The same, but in a redundant cluster, and always with old disks beside cut-off, stopped and resharding nodes. */
-    OLD_DISKS
+    OLD_DISKS,
+
+    /** The same with trust_timed_disk_proofs on, under which a QUORUM request may miss what an unnoticed image lost. */
+    TIMED_PROOFS;
+
+    public boolean favoursOldDisks() {
+        return this != MIXED;
+    }
 }

@@ -37,8 +37,7 @@ public final class FaultSchedule {
         enablingProbability = random.nextDouble(0.1, 0.6);
         meanIntervalNanos = Duration.ofMillis(random.nextInt(150, 1_200)).toNanos();
 
-        boolean isRedundant =
-                canLoseCopy(cluster.getLayout()) && (profile == FaultProfile.OLD_DISKS || random.nextInt(4) > 0);
+        boolean isRedundant = canLoseCopy(cluster.getLayout()) && (profile.favoursOldDisks() || random.nextInt(4) > 0);
         var supervisor = new Supervisor(cluster, timer);
         var faults = new TransientFaults(cluster, timer, supervisor);
         var operator = isRedundant
@@ -79,11 +78,12 @@ public final class FaultSchedule {
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
             enableSome(() -> losses.loseRowsInTransit(selective), losses::restoreOldDiskBehindPartition);
         }
-        if (isRedundant && profile == FaultProfile.OLD_DISKS) {
+        if (isRedundant && profile.favoursOldDisks()) {
             enabledFaults.addAll(List.of(losses::restoreOldDisk, losses::restoreOldDiskBehindPartition));
             enabledFaults.addAll(
                     List.of(losses::restoreOldDiskBesideStoppedNode, losses::restoreOldDiskBesideReshardingNode));
             enableSome(faults::cutNodePower, faults::cutAllPower, faults::changeShardCount);
+            enableSome(losses::restoreOldDiskWithMarker, losses::restoreOldDiskWithMarker);
         }
         scheduleFault();
     }

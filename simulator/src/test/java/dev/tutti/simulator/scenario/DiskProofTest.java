@@ -8,6 +8,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedMachine;
 import dev.tutti.replication.DataNode;
@@ -23,8 +24,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which restarted disks answer while a replica is unreachable: by the marker, by a voucher, and never an old one. */
+/** Which restarted disks answer while a replica is unreachable: by the marker, by a trusted voucher, and no old one. */
 class DiskProofTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
@@ -40,9 +43,10 @@ class DiskProofTest {
     private SimulatedNode voucher;
     private SimulatedNode holder;
 
-    @Test
-    void answersAndChangesSchemaWhenTwoOfThreeProcessesReturnWithoutReboot() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersAndChangesSchemaWhenTwoOfThreeProcessesReturnWithoutReboot(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
 
         assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
@@ -51,7 +55,7 @@ class DiskProofTest {
 
     @Test
     void answersWhenTwoOfThreeReturnFromPowerLossButVotesOnlyWhenTrusted() {
-        formCluster(3);
+        formCluster(3, true);
         stopAllAndStartTwo(SimulatedMachine::losePower);
         SchemaChange change = scenario.cluster.createTableChange("albums");
 
@@ -65,9 +69,10 @@ class DiskProofTest {
         scenario.cluster.apply(change);
     }
 
-    @Test
-    void neverVotesWithOldImagesOfTwoAcceptors() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void neverVotesWithOldImagesOfTwoAcceptors(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
         scenario.simulation.runFor(LONG_ABSENCE);
         SimulatedDisk.Image voucherImage = voucher.getMachine().getDisk().createImage();
@@ -80,14 +85,12 @@ class DiskProofTest {
         voucher.start();
         scenario.simulation.runFor(ACCEPTOR_VOUCH_DELAY.plus(SETTLE_TIME));
 
-        CompletableFuture<?> refused = scenario.cluster.propose(scenario.cluster.createTableChange("albums"));
-        scenario.simulation.runUntil(refused::isDone);
-        assertThat(refused).isCompletedExceptionally();
+        requireSchemaChangeRefusal();
     }
 
     @Test
     void answersAfterEachOfRepeatedRestartsWhileReplicaIsDown() {
-        formCluster(3);
+        formCluster(3, true);
         stopAllAndStartTwo(SimulatedMachine::losePower);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
         stopAllAndStartTwo(SimulatedMachine::losePower);
@@ -95,9 +98,10 @@ class DiskProofTest {
         assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
     }
 
-    @Test
-    void answersByMarkerAlone() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answersByMarkerAlone(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         isolate(restored);
         scenario.simulation.runFor(LONG_ABSENCE);
         restored.getMachine().killProcess();
@@ -106,9 +110,10 @@ class DiskProofTest {
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
     }
 
-    @Test
-    void rebuildsWhenMarkerHasLaterPosition() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsWhenMarkerHasLaterPosition(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         SimulatedDisk.Image image = copyDiskAndWrite(Duration.ZERO);
         restored.getMachine().killProcess();
         restored.getMachine().getDisk().restore(image);
@@ -118,9 +123,10 @@ class DiskProofTest {
         requireRefusalUntilHealed();
     }
 
-    @Test
-    void refusesImageFromLongAfterVouchersLastContact() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesImageFromLongAfterVouchersLastContact(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         restoreAcrossReboot(copyDiskAndWrite(LONG_ABSENCE));
         startRestoredWith(restored, voucher);
 
@@ -128,9 +134,10 @@ class DiskProofTest {
         requireRefusalUntilHealed();
     }
 
-    @Test
-    void refusesUnprovenImageAtItsLaterStartsToo() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesUnprovenImageAtItsLaterStartsToo(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         restoreAcrossReboot(copyDiskAndWrite(LONG_ABSENCE));
         startRestoredWith(restored, voucher);
         restored.getMachine().killProcess();
@@ -142,9 +149,10 @@ class DiskProofTest {
         requireRefusalUntilHealed();
     }
 
-    @Test
-    void refusesCopiedFilesFromJustAfterVouchersLastContact() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesCopiedFilesFromJustAfterVouchersLastContact(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         SimulatedDisk.Image image = copyDiskAndWrite(Duration.ZERO);
         restored.getMachine().losePower();
         restored.getMachine().getDisk().restoreFiles(image);
@@ -153,9 +161,10 @@ class DiskProofTest {
         requireRefusalUntilHealed();
     }
 
-    @Test
-    void rebuildsWhenNodeOfOwnRackHasLaterPosition() {
-        formCluster(6);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rebuildsWhenNodeOfOwnRackHasLaterPosition(boolean trustsTimedProofs) {
+        formCluster(6, trustsTimedProofs);
         SimulatedNode rackMate = scenario.cluster
                 .listNodes(node -> !node.equals(restored) && node.getRack().equals(restored.getRack()))
                 .getFirst();
@@ -166,10 +175,10 @@ class DiskProofTest {
         requireRefusalUntilHealed();
     }
 
-    /** The one exception in docs/guarantees.md. */
+    /** What trust_timed_disk_proofs costs. */
     @Test
     void acceptsBlockLevelImageFromJustAfterVouchersLastContactAcrossRebootAndRepairsItLater() {
-        formCluster(3);
+        formCluster(3, true);
         restoreAcrossReboot(copyDiskAndWrite(Duration.ZERO));
         startRestoredWith(restored, voucher);
 
@@ -177,9 +186,10 @@ class DiskProofTest {
         healAndRequireWrite();
     }
 
-    @Test
-    void reportsMissingQuorumWhenDiskIsReplacedWhileReplicaIsDown() {
-        formCluster(3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsMissingQuorumWhenDiskIsReplacedWhileReplicaIsDown(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
         restored.getMachine().losePower();
         restored.getMachine().getDisk().erase();
         restored.setReplacedAddress(restored.getAddress());
@@ -194,8 +204,186 @@ class DiskProofTest {
                 .containsOnly(-1L);
     }
 
-    private void formCluster(int nodeCount) {
-        scenario = new Scenario(1, nodeCount, 3);
+    @Test
+    void refusesBlockLevelImageFromJustAfterLastContactAcrossRebootByDefault() {
+        formCluster(3, false);
+        restoreAcrossReboot(copyDiskAndWrite(Duration.ZERO));
+        startRestoredWith(restored, voucher);
+
+        assertThat(admitsWrites(restored)).isFalse();
+        requireRefusalUntilHealed();
+    }
+
+    @Test
+    void refusesImageWhoseMarkerIsErasedByPowerLossDuringItsStartByDefault() {
+        formCluster(3, false);
+        SimulatedDisk.Image image = copyDiskAndWrite(Duration.ZERO);
+        restored.getMachine().killProcess();
+        restored.getMachine().getDisk().restore(image);
+        restored.start();
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        restored.getMachine().losePower();
+        startRestoredWith(restored, voucher);
+
+        requireRefusalUntilHealed();
+    }
+
+    @Test
+    void waitsForOverrideWhenTwoOfThreeReturnFromPowerLossByDefault() {
+        formCluster(3, false);
+        stopAllAndStartTwo(SimulatedMachine::losePower);
+
+        assertThat(List.of(restored, voucher))
+                .allMatch(node -> getReadiness(node) == ReadReadiness.NOT_READY && !admitsWrites(node));
+        assertThat(getUnreadyReason()).contains("waiting for " + holder.getAddress(), "trust-disk");
+        assertThat(getConvergence(restored)
+                        .getStatus()
+                        .unavailableRanges()
+                        .getFirst()
+                        .unwritable()
+                        .get(getRange()))
+                .isTrue();
+        requireSchemaChangeRefusal();
+
+        List.of(restored, voucher)
+                .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
+        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        scenario.writeOnlyTo(List.of(restored, voucher), key, scenario.createValue(0, 2));
+        scenario.cluster.apply(scenario.cluster.createTableChange("albums"));
+    }
+
+    @Test
+    void answersAfterRepeatedProcessRestartsButNotAfterRebootWhileReplicaIsDownByDefault() {
+        formCluster(3, false);
+        stopAllAndStartTwo(SimulatedMachine::killProcess);
+        stopAllAndStartTwo(SimulatedMachine::killProcess);
+        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+
+        stopAllAndStartTwo(SimulatedMachine::losePower);
+        stopAllAndStartTwo(SimulatedMachine::killProcess);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
+
+        holder.start();
+        scenario.converge();
+        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+    }
+
+    /** Only the acceptor that is down knows the outcome of the lost vote. */
+    @Test
+    void neverVotesWithRebootedImageBesideRunningAcceptorByDefault() {
+        formCluster(3, false);
+        isolate(voucher);
+        SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
+        SchemaChange forgotten = scenario.cluster.createTableChange("forgotten");
+        scenario.simulation.await(holder.call(node -> node.getCluster().propose(forgotten)));
+        restoreAcrossReboot(image);
+        holder.getMachine().losePower();
+        startRestoredWith(restored, voucher);
+        scenario.simulation.runFor(ACCEPTOR_VOUCH_DELAY);
+
+        requireSchemaChangeRefusal();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void withdrawsProofOfRestoredMarkerWhenPeerBecomesReachable(boolean trustsTimedProofs) {
+        formCluster(3, trustsTimedProofs);
+        restoreWithMarkerAfter(() -> scenario.writeToAll(key, scenario.createValue(0, 2)));
+        restored.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+
+        // Gossip then confirms the clock, while no round reveals the rollback.
+        scenario.pauseRepair();
+        voucher.start();
+        scenario.simulation.runUntil(restored.getDataNode().getCluster()::isClockTrusted);
+
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
+        assertThat(admitsWrites(restored)).isFalse();
+        assertThat(getUnreadyReason()).contains("checked by " + voucher.getAddress());
+        holder.start();
+        healAndRequireWrite();
+        assertThat(scenario.countRebuiltRanges(restored)).isPositive();
+    }
+
+    /** Only the peer's requests arrive, so gossip keeps it down. */
+    @Test
+    void withdrawsProofOfRestoredMarkerWhenPeerSendsRound() {
+        formCluster(3, false);
+        restoreWithMarkerAfter(() -> scenario.writeToAll(key, scenario.createValue(0, 2)));
+        restored.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> !message.isLocal()
+                        && (message.target().shard() == Endpoint.CONTROL_SHARD
+                                || message.sender().address().equals(restored.getAddress())));
+        voucher.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(restored.getDataNode().getCluster().isAlive(voucher.getNodeId()))
+                .isFalse();
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
+    }
+
+    @Test
+    void neverVotesWithRestoredMarkerThatPeerRefutes() {
+        formCluster(3, false);
+        restoreWithMarkerAfter(() -> {
+            scenario.converge();
+            isolate(voucher);
+            SchemaChange forgotten = scenario.cluster.createTableChange("forgotten");
+            scenario.simulation.await(holder.call(node -> node.getCluster().propose(forgotten)));
+        });
+        voucher.start();
+        startRestoredWith(restored, voucher);
+        requireSchemaChangeRefusal();
+
+        restored.getMachine().killProcess();
+        startRestoredWith(restored, voucher);
+        requireSchemaChangeRefusal();
+    }
+
+    /** The assumption in docs/guarantees.md: each running node has the state that it has after a process restart. */
+    @Test
+    void acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition() {
+        formCluster(3, false);
+        isolate(voucher);
+        restoreWithMarkerAfter(() -> scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 2)));
+        voucher.start();
+        startRestoredWith(restored, voucher);
+
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+        holder.start();
+        healAndRequireWrite();
+    }
+
+    /** Copies the disk and the marker, runs lostStep, kills all nodes and restores both copies. */
+    private void restoreWithMarkerAfter(Runnable lostStep) {
+        SimulatedMachine machine = restored.getMachine();
+        SimulatedDisk.Image image = machine.getDisk().createImage();
+        SimulatedDisk.Image memoryImage = machine.getMemoryDisk().createImage();
+        lostStep.run();
+        scenario.simulation.runFor(LONG_ABSENCE);
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().killProcess());
+        machine.getDisk().restore(image);
+        machine.getMemoryDisk().restore(memoryImage);
+    }
+
+    private void requireSchemaChangeRefusal() {
+        CompletableFuture<?> refused = scenario.cluster.propose(scenario.cluster.createTableChange("albums"));
+        scenario.simulation.runUntil(refused::isDone);
+        assertThat(refused).isCompletedExceptionally();
+    }
+
+    private boolean admitsWrites(SimulatedNode node) {
+        return getConvergence(node)
+                .canAdmitWrites(scenario.cluster.getKeyspace().id(), getRange());
+    }
+
+    private void formCluster(int nodeCount, boolean trustsTimedProofs) {
+        scenario = Scenario.createWithTimedProofs(trustsTimedProofs, 1, nodeCount, 3);
         key = scenario.createKey(0);
         int[] replicaIds =
                 scenario.cluster.getKeyspace().replicaSets().get(getRange()).current();

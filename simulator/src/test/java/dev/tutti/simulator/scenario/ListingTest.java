@@ -17,13 +17,15 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pages of partition keys, which span ranges and merge the keys of several replicas. */
 class ListingTest {
     private static final int[] PAGE_LIMITS = {1, 2, 3, 7, 40, 1_000};
 
-    private final Scenario scenario = new Scenario(1, 3, 3);
-    private final SimulatedNode coordinator = scenario.getNode(0);
+    private Scenario scenario = new Scenario(1, 3, 3);
+    private SimulatedNode coordinator = scenario.getNode(0);
     private final List<PartitionKey> keys =
             IntStream.range(0, 40).mapToObj(scenario::createKey).sorted().toList();
     private final int tableId = keys.getFirst().tableId();
@@ -99,12 +101,21 @@ class ListingTest {
         assertThat(requestCount).hasValue(2);
     }
 
-    @Test
-    void listsRangeByRangeWhenQuorumNeedsVouchedReplica() {
+    /** A voucher proves the reboot, and the marker the process restart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void listsRangeByRangeWhenQuorumNeedsVouchedReplica(boolean trustsTimedProofs) {
+        scenario = Scenario.createWithTimedProofs(trustsTimedProofs, 1, 3, 3);
+        coordinator = scenario.getNode(0);
         keys.subList(0, 5).forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
         requestPage(listAll);
         scenario.getNode(2).getMachine().losePower();
-        scenario.restart(scenario.getNode(1));
+        if (trustsTimedProofs) {
+            scenario.restart(scenario.getNode(1));
+        } else {
+            scenario.getNode(1).getMachine().killProcess();
+            scenario.getNode(1).start();
+        }
         scenario.simulation.runFor(Duration.ofSeconds(5));
 
         var page = (PartitionPage) requestPage(listAll, ConsistencyLevel.QUORUM);

@@ -17,25 +17,49 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a replica may answer and vote again, and what operators can see and do until then. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class ReadinessTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
     private static final long YEAR_MICROS = Duration.ofDays(365).toNanos() / 1_000;
 
-    private final Scenario scenario = new Scenario(1, 3, 3);
-    private final SimulatedNode first = scenario.getNode(0);
-    private final SimulatedNode second = scenario.getNode(1);
-    private final SimulatedNode third = scenario.getNode(2);
-    private final PartitionKey key = scenario.createKey(0);
-    private final int keyspaceId =
-            scenario.cluster.getTable(SimulatedCluster.TABLES.getFirst()).keyspaceId();
-    private final int range = Tokens.getRange(key.token(), first.getMetadata().getRangeCount());
+    @Parameter
+    boolean trustsTimedProofs;
+
+    private Scenario scenario;
+    private SimulatedNode first;
+    private SimulatedNode second;
+    private SimulatedNode third;
+    private PartitionKey key;
+    private int keyspaceId;
+    private int range;
+
+    @BeforeEach
+    void formCluster() {
+        scenario = Scenario.createWithTimedProofs(trustsTimedProofs, 1, 3, 3);
+        first = scenario.getNode(0);
+        second = scenario.getNode(1);
+        third = scenario.getNode(2);
+        key = scenario.createKey(0);
+        keyspaceId = scenario.cluster.getKeyspace().id();
+        range = Tokens.getRange(key.token(), first.getMetadata().getRangeCount());
+    }
 
     @Test
-    void acknowledgesAtOnceButAnswersOnlyAfterRoundsWithAllPeers() {
+    void acknowledgesBeforeItAnswersAfterRoundsWithAllPeers() {
         scenario.restart(first);
+        if (!trustsTimedProofs) {
+            // The peers have yet to log the start.
+            assertThat(getConvergence(first).canAdmitWrites(keyspaceId, range)).isFalse();
+            scenario.simulation.runUntil(() -> getConvergence(first).canAdmitWrites(keyspaceId, range));
+        }
 
         assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
                 .isTrue();
@@ -46,13 +70,19 @@ class ReadinessTest {
     }
 
     @Test
-    void isVouchedForByPeerThatOutlastedRestart() {
+    void isVouchedForByPeerThatOutlastedRestartOnlyWithTimedProofs() {
         scenario.writeToAll(key, scenario.createValue(0, 1));
         third.getMachine().losePower();
         scenario.restart(first);
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(getReadiness(first)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(getReadiness(first)).isEqualTo(trustsTimedProofs ? ReadReadiness.VOUCHED : ReadReadiness.NOT_READY);
+        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+                .isEqualTo(trustsTimedProofs);
+        if (!trustsTimedProofs) {
+            third.start();
+            scenario.converge();
+        }
         assertThat(scenario.readFrom(List.of(first, second), key)).containsExactly(1);
     }
 

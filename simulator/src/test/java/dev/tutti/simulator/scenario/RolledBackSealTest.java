@@ -103,16 +103,8 @@ class RolledBackSealTest {
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void convergesAfterWritesBelowPairWatermarkOfLostStart(long seed) {
-        scenario = new Scenario(seed, 3, 3);
-        SimulatedNode restored = scenario.getNode(0);
-        SimulatedNode voucher = scenario.getNode(1);
-        SimulatedNode witness = scenario.getNode(2);
-        voucher.getMachine().losePower();
-        rollBackAfter(restored, Duration.ofSeconds(8));
-        scenario.isolateNode(witness);
-        voucher.start();
-        startUntilClockIsSet(restored);
-        scenario.simulation.runFor(Duration.ofSeconds(2));
+        scenario = Scenario.createWithTimedProofs(true, seed, 3, 3);
+        SimulatedNode restored = rollBackBesideStoppedPeer();
 
         scenario.pauseRepair();
         for (int index = 1; index <= KEY_COUNT; index++) {
@@ -129,6 +121,40 @@ class RolledBackSealTest {
         for (int index = 1; index <= KEY_COUNT; index++) {
             scenario.requireAllCopies(scenario.createKey(index), index);
         }
+    }
+
+    /** A write that the old disk admitted could be below the watermark of a replica set that it has lost. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void admitsNoWriteBelowPairWatermarkOfLostStartByDefault(long seed) {
+        scenario = new Scenario(seed, 3, 3);
+        SimulatedNode restored = rollBackBesideStoppedPeer();
+
+        assertThat(listRangesThatRefuseWrites(restored))
+                .hasSize(scenario.cluster.getLatestMetadata().getRangeCount());
+        writeKeys(restored);
+        for (int index = 1; index <= KEY_COUNT; index++) {
+            assertThat(scenario.getCopy(restored, scenario.createKey(index))).isEmpty();
+        }
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+
+        assertThat(scenario.countRebuiltRanges(restored)).isPositive();
+        scenario.inspectReplicas().requireIdenticalCopies();
+    }
+
+    /** Returns the restored node, which reaches only a peer that has witnessed nothing that the image lacks. */
+    private SimulatedNode rollBackBesideStoppedPeer() {
+        SimulatedNode restored = scenario.getNode(0);
+        SimulatedNode voucher = scenario.getNode(1);
+        SimulatedNode witness = scenario.getNode(2);
+        voucher.getMachine().losePower();
+        rollBackAfter(restored, Duration.ofSeconds(8));
+        scenario.isolateNode(witness);
+        voucher.start();
+        startUntilClockIsSet(restored);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        return restored;
     }
 
     private void rollBackAfter(SimulatedNode node, Duration lostPeriod) {

@@ -59,6 +59,12 @@ final class Scenario {
         simulation.getNetwork().setDropFilter(this::shouldDrop);
     }
 
+    /** Forms such a cluster with trust_timed_disk_proofs set to isTrusted. */
+    static Scenario createWithTimedProofs(boolean isTrusted, long seed, int nodeCount, int replicationFactor) {
+        ClusterLayout layout = Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds());
+        return new Scenario(seed, isTrusted ? layout.withTimedDiskProofs() : layout);
+    }
+
     SimulatedNode getNode(int index) {
         return cluster.getNodes().get(index);
     }

@@ -1,6 +1,7 @@
 package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.marker.DiskMarker;
+import dev.tutti.cluster.marker.MarkerVoter;
 import dev.tutti.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,9 @@ public final class NodeDisk {
 
     private final DiskMarker marker;
     private final long fileIdentity;
-    private final int shardCount;
+    private final MarkerChecks markerChecks;
+    private final MarkerVoter voter;
+    private final boolean trustsTimedProofs;
     private final List<RollbackDetector> shards = new CopyOnWriteArrayList<>();
     private final Barrier registrations;
     private final Barrier recordedStarts;
@@ -49,16 +52,24 @@ public final class NodeDisk {
 
     /**
      * @param fileIdentity that of the node's identity file
-     * @param intactListener runs if the marker proves that the disk has lost nothing
+     * @param trustsTimedProofs see {@link dev.tutti.cluster.ClusterSettings#trustsTimedDiskProofs}
      */
-    public NodeDisk(DiskMarker marker, long fileIdentity, int shardCount, Runnable intactListener) {
+    public NodeDisk(
+            DiskMarker marker,
+            long fileIdentity,
+            MarkerChecks markerChecks,
+            MarkerVoter voter,
+            boolean trustsTimedProofs) {
         this.marker = marker;
         this.fileIdentity = fileIdentity;
-        this.shardCount = shardCount;
+        this.markerChecks = markerChecks;
+        this.voter = voter;
+        this.trustsTimedProofs = trustsTimedProofs;
+        int shardCount = markerChecks.getShardCount();
         registrations = new Barrier(shardCount);
         recordedStarts = new Barrier(shardCount);
         firstContacts = new Barrier(shardCount);
-        verdict = registrations.completion.thenApply(_ -> judgeMarker(intactListener));
+        verdict = registrations.completion.thenApply(_ -> judgeMarker());
         markerReset = recordedStarts.completion.thenRun(marker::clearRollback);
     }
 
@@ -73,7 +84,15 @@ public final class NodeDisk {
     }
 
     public int getShardCount() {
-        return shardCount;
+        return markerChecks.getShardCount();
+    }
+
+    public MarkerChecks getMarkerChecks() {
+        return markerChecks;
+    }
+
+    boolean trustsTimedProofs() {
+        return trustsTimedProofs;
     }
 
     long getFileIdentity() {
@@ -104,7 +123,7 @@ public final class NodeDisk {
 
     /** Completes once all shards have durably begun to rebuild. The evidence stays valid until then. */
     CompletableFuture<?> recordRollback(String cause, long lostBootNumber) {
-        return callShards(shard -> shard.startRebuild(cause))
+        return CompletableFuture.allOf(callShards(shard -> shard.startRebuild(cause)), voter.revokeVotes())
                 .thenCompose(_ -> callShards(shard -> shard.restartHistory(lostBootNumber)));
     }
 
@@ -114,14 +133,14 @@ public final class NodeDisk {
                 .toList());
     }
 
-    private MarkerVerdict judgeMarker(Runnable intactListener) {
+    private MarkerVerdict judgeMarker() {
         if (marker.hasRollback()) {
             return MarkerVerdict.ROLLED_BACK;
         }
         if (hasUnmarkedShard || marker.hasStartedElsewhere()) {
             return MarkerVerdict.UNKNOWN;
         }
-        intactListener.run();
+        voter.confirmVotes(markerChecks::mayVote);
         return MarkerVerdict.INTACT;
     }
 }

@@ -2,10 +2,12 @@ package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.convergence.recovery.MarkerChecks.UncheckedNode;
 import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,6 +99,13 @@ public final class RackWitnesses {
                         .sorted(Comparator.comparingLong(node -> Integer.toUnsignedLong(node.id() - local.id())))
                         .limit(WITNESS_COUNT)
                         .toList();
+    }
+
+    /** Returns the witnesses that have not checked the disk since the start. */
+    public Stream<UncheckedNode> streamUncheckedNodes() {
+        return witnesses.stream()
+                .filter(witness -> !checkedDiskIds.contains(witness.diskId()) && witness.state() != NodeState.REMOVING)
+                .map(witness -> new UncheckedNode(witness.id(), witness.address()));
     }
 
     public void onTick() {

@@ -1,6 +1,5 @@
 package dev.tutti.replication.convergence.recovery;
 
-import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.RingChange.FilledRange;
 import dev.tutti.cluster.metadata.FillTask;
@@ -23,6 +22,8 @@ import java.util.Set;
  * event loop.
  */
 public final class ReadinessTracker {
+    private record RebuildEnd(RangeReplica replica, int rebuildCount) {}
+
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
@@ -31,6 +32,8 @@ public final class ReadinessTracker {
 
     /** The replicas that were filled at their last update, since the last report. */
     private final Set<RangeReplica> filledReplicas = new LinkedHashSet<>();
+
+    private final List<RebuildEnd> unloggedRebuildEnds = new ArrayList<>();
 
     private boolean isReporting;
     private long rebuiltRangeCount;
@@ -65,6 +68,9 @@ public final class ReadinessTracker {
                 promoteReplica(replica, requiredStamp);
             }
         }
+        if (!unloggedRebuildEnds.isEmpty()) {
+            logRebuildEnds();
+        }
     }
 
     /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */
@@ -80,33 +86,55 @@ public final class ReadinessTracker {
                                 > context.getMetadata().getEpoch());
     }
 
-    /** A marker that was restored with the disk proves nothing, and a peer that is starting will soon reveal that. */
-    private boolean isProvenByMarker(RangeReplica replica) {
-        return replica.getPhase() == Phase.WHOLE
-                && rollbacks.isDiskProven(_ -> false)
-                && replica.getLinks().stream()
-                        .allMatch(link -> link.peer.hasCheckedDisk()
-                                || context.cluster().getNodeStatus(link.peer.nodeId) != NodeStatus.STARTING);
-    }
-
     private void promoteReplica(RangeReplica replica, long requiredStamp) {
-        if (!replica.hasSafeSeal() && isProvenByMarker(replica)) {
-            replica.markSealSafe();
-        }
         boolean isUnfilled = isUnfilled(replica);
         if (!replica.isReady() && replica.getPhase() != Phase.FILLING) {
-            if (ReadinessRules.isConfirmedByAllPeers(replica, requiredStamp)) {
-                rebuiltRangeCount += replica.getPhase() == Phase.WHOLE ? 0 : 1;
-                replica.markConfirmed(context.getRandom());
-            } else if (replica.getState() == ReplicaState.UNCONFIRMED
-                    && replica.hasSafeSeal()
-                    && rollbacks.isDiskProven(
-                            diskId -> ReadinessRules.isVoucherPulled(replica, diskId, requiredStamp))) {
-                replica.markVouched();
+            if (replica.isStartRecordedByAllPeers() && ReadinessRules.isConfirmedByAllPeers(replica, requiredStamp)) {
+                confirmReplica(replica);
+            } else if (replica.getState() == ReplicaState.UNCONFIRMED) {
+                vouchIfProven(replica, requiredStamp);
             }
         }
         if (isUnfilled && !isReporting && isFilled(replica, requiredStamp)) {
             filledReplicas.add(replica);
+        }
+    }
+
+    private void confirmReplica(RangeReplica replica) {
+        if (replica.getPhase() == Phase.WHOLE) {
+            replica.markConfirmed(context.getRandom());
+        } else if (!replica.isRebuildEnding()) {
+            replica.storeRebuildEnd();
+            unloggedRebuildEnds.add(new RebuildEnd(replica, replica.getRebuildCount()));
+        }
+    }
+
+    private void vouchIfProven(RangeReplica replica, long requiredStamp) {
+        if (rollbacks.isProvenByMarker()) {
+            replica.markVouched(rollbacks::isProvenByMarker);
+        } else if (replica.hasSafeSeal()
+                && rollbacks.isProvenByVouchers(
+                        diskId -> ReadinessRules.isVoucherPulled(replica, diskId, requiredStamp))) {
+            replica.markVouched(() -> true);
+        }
+    }
+
+    /**
+     * A rebuilt replica is ready only once the log has that. Another copy may be lost from then on, and if a power loss
+     * resumed this rebuild, neither would have a source.
+     */
+    private void logRebuildEnds() {
+        List<RebuildEnd> ends = List.copyOf(unloggedRebuildEnds);
+        unloggedRebuildEnds.clear();
+        context.requireSuccessUnlessClosed(store.saveReplicas(table).thenRun(() -> ends.forEach(this::finishRebuild)));
+    }
+
+    private void finishRebuild(RebuildEnd end) {
+        RangeReplica replica = end.replica();
+        if (replica.isRebuildEnding() && replica.getRebuildCount() == end.rebuildCount() && !replica.isRetired()) {
+            rebuiltRangeCount++;
+            replica.markConfirmed(context.getRandom());
+            table.getChangedReplicas().add(replica);
         }
     }
 

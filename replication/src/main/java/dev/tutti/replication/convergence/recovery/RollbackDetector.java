@@ -42,7 +42,8 @@ public final class RollbackDetector {
     private CompletableFuture<Void> historyWrite = CompletableFuture.completedFuture(null);
 
     private boolean isConfirmingEpoch;
-    private boolean mayHaveLostEpoch;
+    private boolean lacksEpochProof;
+    private boolean isMarked;
     private boolean isUnconfirmedCopy;
 
     public RollbackDetector(ConvergenceContext context, ReplicaTable table, StateStore store, NodeDisk disk) {
@@ -52,7 +53,7 @@ public final class RollbackDetector {
         this.disk = disk;
         recoveredHistory = store.loadRecord(BOOTS).orElse(BootHistory.EMPTY);
         bootId = context.getRandom().nextLong();
-        mayHaveLostEpoch = context.cluster().getStartKind() == StartKind.RESTARTED;
+        lacksEpochProof = context.cluster().getStartKind() == StartKind.RESTARTED;
         // The start that detected the rollback may have ended before the confirmation.
         table.setEpochUnconfirmed(!recoveredHistory.boots().isEmpty() && recoveredHistory.hasRecordedRollback());
     }
@@ -82,12 +83,13 @@ public final class RollbackDetector {
         Boot last = recoveredHistory.boots().isEmpty()
                 ? null
                 : recoveredHistory.boots().getLast();
-        boolean isMarked = last != null && (markedStart.hasValue(last.bootId()) || loggedStart.hasValue(last.bootId()));
+        boolean isLastStartMarked =
+                last != null && (markedStart.hasValue(last.bootId()) || loggedStart.hasValue(last.bootId()));
         long uptimeMillis = store.loadRecord(UPTIME)
                 .filter(uptime -> last != null && uptime.bootId() == last.bootId())
                 .map(Uptime::millis)
                 .orElse(0L);
-        return disk.registerShard(this, isMarked)
+        return disk.registerShard(this, isLastStartMarked)
                 .thenComposeAsync(
                         verdict -> {
                             loggedStart.setValue(bootId);
@@ -146,8 +148,10 @@ public final class RollbackDetector {
         if (!history.contains(witness)) {
             return recordRollback(peer.endpoint.toString(), witness);
         }
-        return saveHistory(
-                history.addVoucher(peer.diskId, witness, context.settings().getVoucherWindowMillis()));
+        return disk.trustsTimedProofs()
+                ? saveHistory(history.addVoucher(
+                        peer.diskId, witness, context.settings().getVoucherWindowMillis()))
+                : historyWrite;
     }
 
     /**
@@ -179,9 +183,40 @@ public final class RollbackDetector {
         return saveHistory(history.restartAfterRollback(lostBootNumber));
     }
 
-    /** Returns whether the marker, and the vouchers that satisfy isVoucherPulled, prove that the disk lost nothing. */
-    boolean isDiskProven(LongPredicate isVoucherPulled) {
-        return history.isProvenSince(recoveredHistory.confirmedBootNumber(), isVoucherPulled);
+    /** Returns whether the marker alone proves that the disk lost nothing. {@link MarkerChecks} may withdraw that. */
+    boolean isProvenByMarker() {
+        return isMarked && disk.getMarkerChecks().mayServe();
+    }
+
+    /**
+     * Returns whether timed proofs are trusted, and the vouchers that satisfy isVoucherPulled prove the starts that the
+     * marker does not. False if the marker needs no voucher.
+     */
+    boolean isProvenByVouchers(LongPredicate isVoucherPulled) {
+        return disk.trustsTimedProofs()
+                && !isMarked
+                && history.isProvenSince(recoveredHistory.confirmedBootNumber(), isVoucherPulled);
+    }
+
+    /**
+     * Returns whether a peer's seal lets the replica admit writes. A whole replica's acknowledgement counts toward a
+     * quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica alone.
+     */
+    public boolean mayRelyOnPeerSeal(RangeReplica replica) {
+        return !table.isAwaitingEpochConfirmation(replica)
+                && (replica.getPhase() != Phase.WHOLE
+                        || disk.trustsTimedProofs()
+                        || replica.isStartRecordedByAllPeers());
+    }
+
+    /** See {@link MarkerChecks#recordContact}. */
+    public void recordContact(String address) {
+        disk.getMarkerChecks().recordContact(address);
+    }
+
+    /** Returns whether witness is a position of the current start. */
+    public boolean isCurrentStart(Witness witness) {
+        return witness.bootId() == bootId;
     }
 
     /**
@@ -194,10 +229,10 @@ public final class RollbackDetector {
 
     /**
      * Returns whether the disk may lack a schema or role change for which it was counted. True after a restart until
-     * the marker or a voucher proves the disk, or the acceptors confirm the shard's epoch.
+     * the acceptors confirm the shard's epoch, unless the marker or a trusted voucher proves the disk.
      */
     public boolean mayHaveLostEpoch() {
-        return mayHaveLostEpoch;
+        return lacksEpochProof && !isProvenByMarker();
     }
 
     /**
@@ -205,7 +240,7 @@ public final class RollbackDetector {
      * or the ring waits for only one of two replicas. The pair must then neither confirm nor complete each other.
      */
     public boolean mayHaveLostOnlyAdoption(RangeReplica replica) {
-        return mayHaveLostEpoch && !replica.isReady() && replica.getReplicaSet().current().length == 2;
+        return !replica.isReady() && replica.getReplicaSet().current().length == 2 && mayHaveLostEpoch();
     }
 
     /**
@@ -227,7 +262,7 @@ public final class RollbackDetector {
      * that never adopted that one would otherwise complete the rebuild in an obsolete replica set.
      */
     public void startEpochConfirmationIfNeeded() {
-        if (!(table.isEpochUnconfirmed() || mayHaveLostEpoch) || isConfirmingEpoch) {
+        if (!(table.isEpochUnconfirmed() || mayHaveLostEpoch()) || isConfirmingEpoch) {
             return;
         }
         isConfirmingEpoch = true;
@@ -238,7 +273,7 @@ public final class RollbackDetector {
                             isConfirmingEpoch = false;
                             if (isLatest) {
                                 table.setEpochUnconfirmed(false);
-                                mayHaveLostEpoch = false;
+                                lacksEpochProof = false;
                             }
                         },
                         context.loop());
@@ -248,7 +283,8 @@ public final class RollbackDetector {
     private CompletableFuture<Void> saveHistory(BootHistory newHistory) {
         history = newHistory;
         isUnconfirmedCopy = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
-        mayHaveLostEpoch = mayHaveLostEpoch && !isDiskProven(_ -> true);
+        isMarked = history.isProvenSince(recoveredHistory.confirmedBootNumber(), _ -> false);
+        lacksEpochProof = lacksEpochProof && !isProvenByVouchers(_ -> true);
         historyWrite = store.saveRecord(BOOTS, history);
         return historyWrite;
     }

@@ -41,10 +41,16 @@ final class RoundProtocol {
      * @param witness the receiver's position as the sender last saw it
      * @param hasCheckedDisk whether the sender has durably acted on the receiver's witness, which may then be replaced
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
-     *
+     * @param isWitnessUnlogged whether the start in witness may not be durable yet. A sender that omits it logs the
+     *     witness at its next tick.
      */
     record DiskEvidence(
-            long incarnation, Witness position, @Nullable Witness witness, boolean hasCheckedDisk, long restartToken) {}
+            long incarnation,
+            Witness position,
+            @Nullable Witness witness,
+            boolean hasCheckedDisk,
+            long restartToken,
+            boolean isWitnessUnlogged) {}
 
     /** The sender's clocks, in microseconds; see {@link dev.tutti.cluster.gossip.ClusterClock}. */
     record Times(long estimate, long seal, long purgeFence) {}

@@ -36,6 +36,7 @@ public final class RoundResponder {
             if (!table.isReceiver(request.receiverDiskId())) {
                 return CompletableFuture.failedFuture(new RpcException("the address has diskId=" + table.getDiskId()));
             }
+            shard.rollbacks().recordContact(sender.address());
             Peer peer = findPeer(sender, request);
             if (peer != null && peer.endpoint.equals(sender)) {
                 peer.recordIncarnation(request.incarnation());
@@ -90,7 +91,8 @@ public final class RoundResponder {
                 shard.rollbacks().getDurablePosition(),
                 peer == null ? null : peer.getWitness(),
                 peer != null && peer.hasCheckedDisk(),
-                table.getRestarts().getToken());
+                table.getRestarts().getToken(),
+                peer != null && peer.isWitnessUnlogged());
         var times = new Times(
                 context.sealClock().getEstimateMicros(),
                 shard.sealer().getSeal(),

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs this shard's rounds with its peers, one at a time per peer, and checks the disk against their witnesses.
@@ -150,8 +151,14 @@ public final class RoundRunner {
         peer.recordRestartToken(response.disk().restartToken());
         peer.setReportedEpoch(response.epoch());
         recordWitness(peer, response.disk());
+        Witness witness = response.disk().witness();
+        if (witness != null
+                && rollbacks.isCurrentStart(witness)
+                && !response.disk().isWitnessUnlogged()) {
+            peer.markStartRecorded();
+        }
         if (!peer.hasCheckedDisk()) {
-            return checkDisk(peer, response.disk()).thenRun(() -> {
+            return checkDisk(peer, witness).thenRun(() -> {
                 peer.markDiskChecked();
                 peer.requestRoundInBothDirections();
             });
@@ -179,24 +186,29 @@ public final class RoundRunner {
     /** No completeStamp exceeds the seal of any replica in the latest replica set, so one peer's seal is enough. */
     private void adoptSeal(List<RangeReplica> replicas, long peerSeal) {
         if (!replicas.isEmpty() && sealer.adoptPeerSeal(peerSeal)) {
-            replicas.stream()
-                    .filter(replica -> !table.isAwaitingEpochConfirmation(replica))
-                    .forEach(RangeReplica::markSealSafe);
+            replicas.stream().filter(rollbacks::mayRelyOnPeerSeal).forEach(RangeReplica::markSealSafe);
         }
     }
 
-    private static void recordWitness(Peer peer, DiskEvidence disk) {
+    private void recordWitness(Peer peer, DiskEvidence disk) {
         Witness position = disk.position();
 
         if (!peer.advanceWitness(position) && (peer.getWitness() == null || disk.hasCheckedDisk())) {
             peer.replaceWitness(position);
+            // The peer's ranges wait for this.
+            peer.recordWitnessWriteStart();
+            context.requireSuccessUnlessClosed(CompletableFuture.allOf(
+                            store.saveWitnesses(table), context.storage().awaitDurable())
+                    .thenRun(() -> {
+                        peer.recordWitnessWriteEnd();
+                        peer.requestRoundInBothDirections();
+                        progressListener.run();
+                    }));
         }
     }
 
     /** Completes once what the peer's witness proves is durably recorded. */
-    private CompletableFuture<Void> checkDisk(Peer peer, DiskEvidence disk) {
-
-        Witness witness = disk.witness();
+    private CompletableFuture<Void> checkDisk(Peer peer, @Nullable Witness witness) {
         return witness == null ? CompletableFuture.completedFuture(null) : rollbacks.checkWitness(peer, witness);
     }
 }

@@ -143,10 +143,10 @@ public final class KeyspaceReplicas {
     /** Returns the replicas with the state's phase and step, lazily, unless they are {@link ReplicaState#READY}. */
     public Stream<RangeReplica> streamUnreadyReplicas(ReplicaState state) {
         return IntStream.range(0, replicas.size())
-                .filter(row -> columns.get(PHASE, row) == state.getPhase().code
-                        && columns.get(STEP, row) == state.getStep().code
-                        && !isReady((int) columns.get(RANGE, row)))
-                .mapToObj(replicas::get);
+                .filter(row ->
+                        columns.get(STEP, row) == state.getStep().code && !isReady((int) columns.get(RANGE, row)))
+                .mapToObj(replicas::get)
+                .filter(replica -> replica.getPhase() == state.getPhase());
     }
 
     /** Returns the replicas that are {@link RangeReplica#setWaiting waiting} or whose watermark is below lagStamp. */

@@ -27,6 +27,8 @@ public final class Peer {
     private long lastRestartToken;
     private long reportedEpoch;
     private boolean hasCheckedDisk;
+    private boolean hasRecordedStart;
+    private int unloggedWitnessCount;
     private boolean isRepairing;
     private boolean isReachable;
     private int outageCount;
@@ -102,6 +104,28 @@ public final class Peer {
         }
         witness = witness.merge(position);
         return true;
+    }
+
+    /** Returns whether the log may still have a witness of an earlier start than {@link #getWitness}. */
+    public boolean isWitnessUnlogged() {
+        return unloggedWitnessCount > 0;
+    }
+
+    public void recordWitnessWriteStart() {
+        unloggedWitnessCount++;
+    }
+
+    public void recordWitnessWriteEnd() {
+        unloggedWitnessCount--;
+    }
+
+    /** Returns whether the peer has checked this shard's disk, and has a durable witness of the current start. */
+    public boolean hasRecordedStart() {
+        return hasCheckedDisk && hasRecordedStart;
+    }
+
+    public void markStartRecorded() {
+        hasRecordedStart = true;
     }
 
     /** Returns whether this start has checked its disk against the peer's witness. */

@@ -21,6 +21,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
 
@@ -64,6 +65,9 @@ public final class RangeReplica {
 
     private String rebuildCause = "the disk has no data for the range";
     private int rebuildCount;
+
+    /** In {@link ReplicaState#VOUCHED}: whether the proof of the disk counts at this moment. */
+    private BooleanSupplier isProofValid = () -> false;
 
     private boolean hasSafeSeal;
     private boolean isBusy;
@@ -132,8 +136,21 @@ public final class RangeReplica {
         columns.raise(COMPLETE_STAMP, row, sourceCompleteStamp);
     }
 
-    public void markVouched() {
+    /** Lets the copy count toward quorums whenever newIsProofValid returns true. */
+    public void markVouched(BooleanSupplier newIsProofValid) {
         transitionTo(ReplicaState.VOUCHED);
+        isProofValid = newIsProofValid;
+    }
+
+    /** Makes the stored state that of a whole copy. Call {@link #markConfirmed} once that is durable. */
+    public void storeRebuildEnd() {
+        checkInvariant(state == ReplicaState.REBUILD_ROUNDS, "a rebuild ends after its snapshot");
+        columns.set(PHASE, row, Phase.WHOLE.code);
+    }
+
+    /** Returns whether the copy is between {@link #storeRebuildEnd} and its next transition. */
+    public boolean isRebuildEnding() {
+        return state == ReplicaState.REBUILD_ROUNDS && columns.get(PHASE, row) == Phase.WHOLE.code;
     }
 
     /** Records that the sources of the move have been pulled. */
@@ -241,7 +258,11 @@ public final class RangeReplica {
      * not, and no peer would pull a write that it admitted between the two.
      */
     public boolean hasSafeSeal() {
-        return hasSafeSeal || isReady();
+        return hasSafeSeal || isReady() || isVouched();
+    }
+
+    private boolean isVouched() {
+        return state == ReplicaState.VOUCHED && isProofValid.getAsBoolean();
     }
 
     public void markSealSafe() {
@@ -255,7 +276,7 @@ public final class RangeReplica {
     public ReadReadiness getReadReadiness() {
         return switch (state) {
             case READY, FILL_SNAPSHOT, FILL_ROUNDS -> ReadReadiness.READY;
-            case VOUCHED -> ReadReadiness.VOUCHED;
+            case VOUCHED -> isVouched() ? ReadReadiness.VOUCHED : ReadReadiness.NOT_READY;
             // A read repair could find the atoms that its read saw gone, and report success without them.
             case FILL_DISCARDING -> mayHoldAtoms ? ReadReadiness.NOT_READY : ReadReadiness.READY;
             case UNCONFIRMED -> ReadReadiness.NOT_READY;
@@ -273,7 +294,7 @@ public final class RangeReplica {
         }
         if (getPhase() == Phase.WHOLE) {
             flags |= SourceFlags.WHOLE;
-            flags |= state == ReplicaState.UNCONFIRMED ? 0 : SourceFlags.READABLE;
+            flags |= isReady() || isVouched() ? SourceFlags.READABLE : 0;
             flags |= isReady() ? SourceFlags.CONFIRMED : 0;
         }
         return flags;
@@ -357,6 +378,16 @@ public final class RangeReplica {
             count += link.peer.isReachable() ? 1 : 0;
         }
         return count;
+    }
+
+    /** Returns whether every peer that is not declared dead has checked the disk and durably recorded this start. */
+    public boolean isStartRecordedByAllPeers() {
+        for (Link link : links) {
+            if (!link.peer.hasRecordedStart() && !link.peer.isDeclaredDead()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private boolean isCheckedByAllWitnesses() {

@@ -18,9 +18,9 @@ import java.util.List;
  * rebuild to READY.
  */
 public enum ReplicaState {
-    /** Restarted. It acknowledges writes, but its disk may be an old copy. */
+    /** Restarted, and its disk may be an old copy. It acknowledges writes once it has a safe seal. */
     UNCONFIRMED(Phase.WHOLE, Step.ROUNDS),
-    /** Restarted with a proven disk; see {@link ReadReadiness#VOUCHED}. */
+    /** Restarted with a proof of its disk, which may be withdrawn for a while; see {@link ReadReadiness#VOUCHED}. */
     VOUCHED(Phase.WHOLE, Step.ROUNDS),
     READY(Phase.WHOLE, Step.ROUNDS),
     FILL_DISCARDING(Phase.FILLING, Step.DISCARD),

@@ -84,7 +84,7 @@ class RoundTest {
 
     @Test
     void adoptsSealOfPeerAfterRestartOnlyOnceEpochIsConfirmed() {
-        TestShard local = startLocal(StartKind.RESTARTED);
+        var local = new TestShard(simulation, 1, StartKind.RESTARTED, true);
         simulation.runFor(Duration.ofSeconds(1));
         peer.call(peer.sealer::advance);
         local.runRound();
@@ -96,6 +96,27 @@ class RoundTest {
 
         assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeSeal);
         assertThat(local.sealer.getSeal()).isPositive().isEqualTo(peer.sealer.getSeal());
+    }
+
+    @Test
+    void admitsWritesAfterRestartOnlyOncePeerHasLoggedTheStart() {
+        TestShard local = startLocal(StartKind.RESTARTED);
+        simulation.runFor(Duration.ofSeconds(1));
+        peer.call(peer.sealer::advance);
+        local.confirmEpoch();
+        local.runRound();
+        local.runRound();
+        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeSeal);
+
+        peer.process.stallDisk(Duration.ofSeconds(5).toNanos());
+        peer.runRound();
+        local.runRound();
+        assertThat(peer.getLink(0).peer.getWitness()).isNotNull();
+        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeSeal);
+
+        simulation.runFor(Duration.ofSeconds(6));
+        local.runRound();
+        assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeSeal);
     }
 
     @Test

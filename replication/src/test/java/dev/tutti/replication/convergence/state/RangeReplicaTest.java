@@ -54,7 +54,7 @@ class RangeReplicaTest {
                 .withMessageContaining("range=1 in FILL_DISCARDING");
         assertThatIllegalStateException().isThrownBy(filling::finishFill);
         assertThatIllegalStateException().isThrownBy(() -> rebuilding.markConfirmed(random));
-        assertThatIllegalStateException().isThrownBy(rebuilding::markVouched);
+        assertThatIllegalStateException().isThrownBy(() -> rebuilding.markVouched(() -> true));
         assertThatIllegalStateException().isThrownBy(ready::finishDiscard);
         assertThatIllegalStateException().isThrownBy(() -> ready.raiseDiscardBound(1));
     }

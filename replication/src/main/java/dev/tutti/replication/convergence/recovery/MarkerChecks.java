@@ -1,0 +1,114 @@
+package dev.tutti.replication.convergence.recovery;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.core.runtime.Clock;
+import dev.tutti.replication.convergence.ConvergenceSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells when the marker's proof counts. A marker may have been restored with the disk, which only a witness of a later
+ * position reveals, so the proof is withdrawn while any shard has a reachable witness that has not checked the disk.
+ * Thread-safe.
+ */
+public final class MarkerChecks {
+    /** A node that may have recorded a position of this disk, and has not been asked for it since the start. */
+    public record UncheckedNode(int nodeId, String address) {}
+
+    /** A message counts as contact for this many round timeouts, in which a round with its sender begins and ends. */
+    private static final int CONTACT_TIMEOUT_COUNT = 3;
+
+    private final ClusterService cluster;
+    private final Clock clock;
+    private final long contactTimeoutNanos;
+
+    /** Null until the shard has reported. */
+    private final AtomicReferenceArray<@Nullable List<UncheckedNode>> uncheckedNodesByShard;
+
+    private final Map<String, Long> contactNanosByAddress = new ConcurrentHashMap<>();
+    private volatile boolean hasUncheckedNode = true;
+
+    public MarkerChecks(ClusterService cluster, Clock clock, ConvergenceSettings settings, int shardCount) {
+        this.cluster = cluster;
+        this.clock = clock;
+        contactTimeoutNanos = CONTACT_TIMEOUT_COUNT * settings.getRoundTimeoutNanos();
+        uncheckedNodesByShard = new AtomicReferenceArray<>(shardCount);
+    }
+
+    public int getShardCount() {
+        return uncheckedNodesByShard.length();
+    }
+
+    /** Replaces the nodes for which the shard waits. Each shard calls it from its own loop only. */
+    public void setUncheckedNodes(int shard, List<UncheckedNode> nodes) {
+        if (!nodes.equals(uncheckedNodesByShard.getAndSet(shard, nodes))) {
+            updateSummary();
+        }
+    }
+
+    /** Records a message from address, which shows that the node is reachable before gossip does. */
+    public void recordContact(String address) {
+        if (hasUncheckedNode) {
+            contactNanosByAddress.put(address, clock.getMonotonicNanos());
+        }
+    }
+
+    /** Returns whether ranges may count toward quorums on the marker's proof. */
+    boolean mayServe() {
+        return !hasUncheckedNode || areAllUnreachable(true);
+    }
+
+    /**
+     * Returns whether the acceptor may vote on the marker's proof. A starting node that has sent nothing does not
+     * count, since its shards may wait for the epoch that records its address or shard count.
+     */
+    boolean mayVote() {
+        return !hasUncheckedNode || areAllUnreachable(false);
+    }
+
+    /** Returns the addresses of the nodes for which the proof is withdrawn. */
+    public List<String> listAwaitedAddresses() {
+        return IntStream.range(0, getShardCount())
+                .mapToObj(uncheckedNodesByShard::get)
+                .filter(Objects::nonNull)
+                .flatMap(List::stream)
+                .filter(node -> isReachable(node, true))
+                .map(UncheckedNode::address)
+                .distinct()
+                .toList();
+    }
+
+    private synchronized void updateSummary() {
+        hasUncheckedNode = IntStream.range(0, getShardCount())
+                .mapToObj(uncheckedNodesByShard::get)
+                .anyMatch(nodes -> nodes == null || !nodes.isEmpty());
+    }
+
+    private boolean areAllUnreachable(boolean includesStarting) {
+        for (int shard = 0; shard < getShardCount(); shard++) {
+            List<UncheckedNode> nodes = uncheckedNodesByShard.get(shard);
+            if (nodes == null) {
+                return false;
+            }
+            for (UncheckedNode node : nodes) {
+                if (isReachable(node, includesStarting)) {
+                    return false;
+                }
+            }
+        }
+        return true;
+    }
+
+    private boolean isReachable(UncheckedNode node, boolean includesStarting) {
+        NodeStatus status = cluster.getNodeStatus(node.nodeId());
+        Long contactNanos = contactNanosByAddress.get(node.address());
+        return (status != NodeStatus.DOWN && (includesStarting || status != NodeStatus.STARTING))
+                || (contactNanos != null && clock.getMonotonicNanos() - contactNanos < contactTimeoutNanos);
+    }
+}
