@@ -193,6 +193,25 @@ class MembershipTest {
     }
 
     @Test
+    void recoversMetadataWhenEveryLiveNodeIsLeaving() {
+        TestCluster cluster = TestCluster.start(3);
+        List<Node> leavers = List.copyOf(cluster.nodes);
+        Node survivor = leavers.getFirst();
+        survivor.propose(createKeyspace("music", 3));
+        List<Node> joiners = leavers.stream().map(node -> cluster.addNode(node.rack).start()).toList();
+        cluster.runForSeconds(30);
+        leavers.forEach(node -> survivor.propose(new RingChange.Decommission(node.getId())));
+        joiners.forEach(node -> node.machine.losePower());
+        cluster.runForSeconds(30);
+
+        cluster.simulation.await(survivor.getService().recoverMetadata());
+        leavers.forEach(node -> survivor.propose(new RingChange.CancelMove(node.getId())));
+        joiners.forEach(node -> survivor.propose(new RingChange.RemoveNode(node.getId())));
+
+        assertThat(survivor.getMetadata().getNodes()).hasSize(3).allMatch(node -> node.state() == NodeState.NORMAL);
+    }
+
+    @Test
     void completesDecommissionWithoutItsProposer() {
         TestCluster cluster = TestCluster.start(5);
         Node leaver = cluster.get(3);

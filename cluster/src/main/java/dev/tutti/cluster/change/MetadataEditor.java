@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.Schema;
 import dev.tutti.cluster.metadata.Topology;
@@ -38,10 +39,10 @@ public final class MetadataEditor {
     public static ClusterMetadata recover(ClusterMetadata base, long epoch, List<Integer> downNodeIds) {
         var draft = new Draft(base.getSnapshot(), epoch, 0, 0, downNodeIds);
         List<NodeInfo> liveNodes = base.getNodes().stream()
-                .filter(node -> node.state().isPlaceable() && !draft.isDown(node))
+                .filter(node -> node.state() != NodeState.REMOVING && !draft.isDown(node))
                 .toList();
-        Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "every live node is leaving");
-        draft.acceptorIds = AcceptorSelector.selectAcceptors(liveNodes, draft.acceptorIds, _ -> false);
+        Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
+        draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, draft.acceptorIds);
         return new ClusterMetadata(draft.toSnapshot());
     }
 

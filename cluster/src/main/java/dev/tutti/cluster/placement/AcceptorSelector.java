@@ -29,6 +29,15 @@ public final class AcceptorSelector {
         return selected.stream().map(NodeInfo::id).sorted().toList();
     }
 
+    /** Returns the ids of the acceptors of a forced epoch, ascending: placeable nodes if there are any, or else others. */
+    public static List<Integer> selectRecoveryAcceptors(List<NodeInfo> liveNodes, List<Integer> incumbentIds) {
+        List<NodeInfo> placeableNodes = liveNodes.stream().filter(node -> node.state().isPlaceable()).toList();
+        return selectAmong(placeableNodes.isEmpty() ? liveNodes : placeableNodes, incumbentIds, _ -> false).stream()
+                .map(NodeInfo::id)
+                .sorted()
+                .toList();
+    }
+
     /**
      * Returns the placeable members, and as many ADMITTED ones as it takes to keep three acceptors. ADMITTED members may
      * not have started yet, so they never increase the acceptor count from one.
