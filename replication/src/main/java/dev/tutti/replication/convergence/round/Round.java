@@ -1,5 +1,8 @@
 package dev.tutti.replication.convergence.round;
 
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.Arrays;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.round.RoundProtocol.ReplicaReport;
@@ -98,22 +101,15 @@ final class Round {
                 }
             }
         }
-        var undecidedRows = new ArrayList<Integer>();
-        int groupSize = RoundProtocol.GROUP_SIZE;
+        var undecidedGroups = new ArrayList<Integer>();
         for (int group = 0; group < response.groupSums().length; group++) {
-            int firstRow = group * groupSize;
-            int endRow = Math.min(firstRow + groupSize, links.length);
-            boolean isEqual = isGroupEqual(firstRow, endRow, response.groupSums()[group]);
-            for (int row = firstRow; row < endRow; row++) {
-                Link link = getComparableLink(row);
-                if (link != null && isEqual) {
-                    link.recordSync(response.stamp(), (int) report.flags()[row], generation);
-                } else if (link != null) {
-                    undecidedRows.add(row);
-                }
+            if (isGroupEqual(group)) {
+                streamRows(group).forEach(this::recordSync);
+            } else if (streamRows(group).anyMatch(row -> getComparableLink(row) != null)) {
+                undecidedGroups.add(group);
             }
         }
-        return undecidedRows.isEmpty() ? CompletableFuture.completedFuture(null) : compareRanges(undecidedRows);
+        return undecidedGroups.isEmpty() ? CompletableFuture.completedFuture(null) : compareRanges(undecidedGroups);
     }
 
     private void recordReport(Link link, int row) {
@@ -167,20 +163,28 @@ final class Round {
                 : null;
     }
 
-    private boolean isGroupEqual(int firstRow, int endRow, long groupSum) {
+    private IntStream streamRows(int group) {
+        return IntStream.range(group * RoundProtocol.GROUP_SIZE, Math.min((group + 1) * RoundProtocol.GROUP_SIZE, links.length));
+    }
+
+    private boolean isGroupEqual(int group) {
         long expectedSum = 0;
-        for (int row = firstRow; row < endRow; row++) {
+        for (int row : streamRows(group).toArray()) {
             Link link = getComparableLink(row);
             if (link == null) {
                 return false;
             }
             expectedSum += getExpectedTotal(link);
         }
-        return expectedSum == groupSum;
+        return expectedSum == response.groupSums()[group];
     }
 
-    private CompletableFuture<Void> compareRanges(List<Integer> rows) {
-        long[] replicaIds = rows.stream().mapToLong(row -> report.ids()[row]).toArray();
+    private void recordSync(int row) {
+        Objects.requireNonNull(links[row]).recordSync(response.stamp(), (int) report.flags()[row], generation);
+    }
+
+    private CompletableFuture<Void> compareRanges(List<Integer> groups) {
+        long[] replicaIds = groups.stream().flatMapToInt(this::streamRows).mapToLong(row -> report.ids()[row]).toArray();
         var request = new TotalsRequest(response.stamp(), replicaIds);
         return context.rpc()
                 .call(
@@ -189,22 +193,32 @@ final class Round {
                         request,
                         context.settings().getRoundTimeoutNanos())
                 .thenAccept(totals -> {
-                    for (int index = 0; index < rows.size(); index++) {
-                        compareRange(rows.get(index), totals.totals()[index]);
+                    // Only the last group of a page can be short.
+                    for (int index = 0; index < groups.size(); index++) {
+                        int start = index * RoundProtocol.GROUP_SIZE;
+                        int end = Math.min(start + RoundProtocol.GROUP_SIZE, replicaIds.length);
+                        compareGroup(groups.get(index), Arrays.copyOfRange(totals.totals(), start, end));
                     }
                 });
     }
 
-    private void compareRange(int row, long peerTotal) {
-        Link link = getComparableLink(row);
-        if (link == null) {
-            return;
-        }
-        changedReplicas.add(link.replica);
-        if (peerTotal == getExpectedTotal(link)) {
-            link.recordSync(response.stamp(), (int) report.flags()[row], generation);
-        } else {
-            link.requirePull();
+    /**
+     * The totals count only if they add up to the round's sum. A peer that no longer has them at the stamp returns zero,
+     * which is also the total of a range without writes.
+     */
+    private void compareGroup(int group, long[] peerTotals) {
+        boolean areValid = Arrays.stream(peerTotals).sum() == response.groupSums()[group];
+        for (int index = 0; index < peerTotals.length; index++) {
+            int row = group * RoundProtocol.GROUP_SIZE + index;
+            Link link = getComparableLink(row);
+            if (link != null) {
+                changedReplicas.add(link.replica);
+                if (areValid && peerTotals[index] == getExpectedTotal(link)) {
+                    recordSync(row);
+                } else {
+                    link.requirePull();
+                }
+            }
         }
     }
 

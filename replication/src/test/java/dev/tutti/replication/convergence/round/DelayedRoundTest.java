@@ -1,0 +1,48 @@
+package dev.tutti.replication.convergence.round;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.StartKind;
+import dev.tutti.core.simulation.Simulation;
+import dev.tutti.replication.convergence.TestShard;
+import dev.tutti.replication.convergence.state.WriteSums;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class DelayedRoundTest {
+    private static final int LATER_BUCKET_COUNT = 30;
+
+    @Test
+    void requiresPullWhenPeerForgetsTotalsBetweenTwoRequests() {
+        var simulation = new Simulation(1);
+        var peer = new TestShard(simulation, 2, StartKind.JOINED);
+        var local = new TestShard(simulation, 1, StartKind.FOUNDED);
+        TestShard.sealAndCompare(local, peer);
+        long syncedStamp = local.getLink(1).getSyncedStamp();
+        peer.admitWrite(peer.createWrite(1));
+        simulation.runFor(Duration.ofSeconds(1));
+        peer.call(peer.sealer::advance);
+        local.call(local.sealer::advance);
+        simulation.getNetwork().setDropFilter(message -> {
+            if (message.getRpcMethod().equals("round.totals")) {
+                sealLaterWrites(peer);
+            }
+            return false;
+        });
+
+        local.runRound();
+
+        assertThat(local.getLink(1).getSyncedStamp()).isEqualTo(syncedStamp);
+        assertThat(local.getLink(1).needsPull()).isTrue();
+    }
+
+    /** Does to the sums what the writes during a pause of the other shard do. */
+    private static void sealLaterWrites(TestShard shard) {
+        WriteSums sums = shard.getReplica(0).keyspace.sums;
+        for (int count = 1; count <= LATER_BUCKET_COUNT; count++) {
+            long stamp = shard.sealer.getSeal() + count * TestShard.SETTINGS.getTickMicros();
+            sums.add(0, stamp, 1);
+            sums.seal(stamp);
+        }
+    }
+}
