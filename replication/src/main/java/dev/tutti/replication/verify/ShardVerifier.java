@@ -1,5 +1,8 @@
 package dev.tutti.replication.verify;
 
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.core.data.Tokens;
+import java.util.stream.IntStream;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ReadCommand;
@@ -32,7 +35,8 @@ public final class ShardVerifier {
 
     public void start() {
         shard.rpc().register(VerifyProtocol.POLL, this::pollJob);
-        shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> DigestScan.computePage(shard, request));
+        shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> DigestScan.computePage(shard, request)
+.thenApply(page -> requireMembership(page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
         shard.rpc().register(VerifyProtocol.READ, (_, command) -> readLocally(command));
     }
 
@@ -68,7 +72,36 @@ public final class ShardVerifier {
                 report = report.thenCompose(previous -> comparison.run().thenApply(previous::combine));
             }
         }
-        return report;
+        return report.thenApply(compared -> hasMovedSince(metadata)
+                ? compared.combine(VerifyReport.ofFailure(createMoveFailure()))
+                : compared);
+    }
+
+    /** Returns whether one of this shard's ranges now has a replica that the job has not compared. */
+    private boolean hasMovedSince(ClusterMetadata compared) {
+        ClusterMetadata latest = shard.metadata().get();
+        return compared.getKeyspaces().stream()
+                .map(KeyspaceMetadata::id)
+                .anyMatch(keyspaceId -> latest.getKeyspace(keyspaceId) != null
+                        && !groupOwnRanges(compared, keyspaceId).equals(groupOwnRanges(latest, keyspaceId)));
+    }
+
+    /** Returns an answer that has been read, unless its rows may have been discarded before or during the read. */
+    private <T> T requireMembership(T answer, int tableId, IntStream ranges) {
+        ClusterMetadata metadata = shard.metadata().get();
+        if (metadata.isTableDropped(tableId)) {
+            throw new IllegalStateException("tableId=" + tableId + " was dropped or truncated during the comparison");
+        }
+        TableMetadata table = metadata.getTable(tableId);
+        int nodeId = shard.cluster().getLocalNodeId();
+        if (table != null && !ranges.allMatch(range -> metadata.getReplicaSet(table.keyspaceId(), range).isMember(nodeId))) {
+            throw createMoveFailure();
+        }
+        return answer;
+    }
+
+    private static IllegalStateException createMoveFailure() {
+        return new IllegalStateException("ranges moved during the comparison; retry when the placement is stable");
     }
 
     /** Groups by their replicas the ranges that this shard compares. Each range is compared by exactly one replica. */
@@ -91,6 +124,7 @@ public final class ShardVerifier {
     private CompletableFuture<ReadResult> readLocally(ReadCommand command) {
         var answer = new CompletableFuture<ReadResult>();
         shard.storage().read(command, ReadCallback.completing(answer));
-        return answer;
+        int range = Tokens.getRange(command.key().token(), shard.metadata().get().getRangeCount());
+        return answer.thenApply(result -> requireMembership(result, command.key().tableId(), IntStream.of(range)));
     }
 }
