@@ -198,7 +198,8 @@ class MembershipTest {
         List<Node> leavers = List.copyOf(cluster.nodes);
         Node survivor = leavers.getFirst();
         survivor.propose(createKeyspace("music", 3));
-        List<Node> joiners = leavers.stream().map(node -> cluster.addNode(node.rack).start()).toList();
+        List<Node> joiners =
+                leavers.stream().map(node -> cluster.addNode(node.rack).start()).toList();
         cluster.runForSeconds(30);
         leavers.forEach(node -> survivor.propose(new RingChange.Decommission(node.getId())));
         joiners.forEach(node -> node.machine.losePower());

@@ -31,7 +31,8 @@ public final class AcceptorSelector {
 
     /** Returns the ids of the acceptors of a forced epoch, ascending: placeable nodes if there are any, or else others. */
     public static List<Integer> selectRecoveryAcceptors(List<NodeInfo> liveNodes, List<Integer> incumbentIds) {
-        List<NodeInfo> placeableNodes = liveNodes.stream().filter(node -> node.state().isPlaceable()).toList();
+        List<NodeInfo> placeableNodes =
+                liveNodes.stream().filter(node -> node.state().isPlaceable()).toList();
         return selectAmong(placeableNodes.isEmpty() ? liveNodes : placeableNodes, incumbentIds, _ -> false).stream()
                 .map(NodeInfo::id)
                 .sorted()

@@ -1,12 +1,11 @@
 package dev.tutti.replication.verify;
 
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
-import dev.tutti.core.data.Tokens;
-import java.util.stream.IntStream;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.verify.VerifyProtocol.JobPoll;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Serves one shard's copy for comparison, and compares its share of the ranges. Confined to the shard's event loop. */
 public final class ShardVerifier {
@@ -35,8 +35,12 @@ public final class ShardVerifier {
 
     public void start() {
         shard.rpc().register(VerifyProtocol.POLL, this::pollJob);
-        shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> DigestScan.computePage(shard, request)
-.thenApply(page -> requireMembership(page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
+        shard.rpc()
+                .register(
+                        VerifyProtocol.DIGEST,
+                        (_, request) -> DigestScan.computePage(shard, request)
+                                .thenApply(page -> requireMembership(
+                                        page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
         shard.rpc().register(VerifyProtocol.READ, (_, command) -> readLocally(command));
     }
 
@@ -72,9 +76,8 @@ public final class ShardVerifier {
                 report = report.thenCompose(previous -> comparison.run().thenApply(previous::combine));
             }
         }
-        return report.thenApply(compared -> hasMovedSince(metadata)
-                ? compared.combine(VerifyReport.ofFailure(createMoveFailure()))
-                : compared);
+        return report.thenApply(compared ->
+                hasMovedSince(metadata) ? compared.combine(VerifyReport.ofFailure(createMoveFailure())) : compared);
     }
 
     /** Returns whether one of this shard's ranges now has a replica that the job has not compared. */
@@ -94,7 +97,9 @@ public final class ShardVerifier {
         }
         TableMetadata table = metadata.getTable(tableId);
         int nodeId = shard.cluster().getLocalNodeId();
-        if (table != null && !ranges.allMatch(range -> metadata.getReplicaSet(table.keyspaceId(), range).isMember(nodeId))) {
+        if (table != null
+                && !ranges.allMatch(range ->
+                        metadata.getReplicaSet(table.keyspaceId(), range).isMember(nodeId))) {
             throw createMoveFailure();
         }
         return answer;
@@ -124,7 +129,9 @@ public final class ShardVerifier {
     private CompletableFuture<ReadResult> readLocally(ReadCommand command) {
         var answer = new CompletableFuture<ReadResult>();
         shard.storage().read(command, ReadCallback.completing(answer));
-        int range = Tokens.getRange(command.key().token(), shard.metadata().get().getRangeCount());
-        return answer.thenApply(result -> requireMembership(result, command.key().tableId(), IntStream.of(range)));
+        int range =
+                Tokens.getRange(command.key().token(), shard.metadata().get().getRangeCount());
+        return answer.thenApply(
+                result -> requireMembership(result, command.key().tableId(), IntStream.of(range)));
     }
 }

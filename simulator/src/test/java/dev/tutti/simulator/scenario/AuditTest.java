@@ -3,9 +3,11 @@ package dev.tutti.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class AuditTest {
@@ -25,5 +27,24 @@ class AuditTest {
                 purged.getDataNode().getShard(0).convergence().getStatus().counters();
         assertThat(counters.receivedRowCount()).isOne();
         assertThat(counters.auditRepairedRowCount()).isZero();
+    }
+
+    @Test
+    void findsDamageInOnlyCopy() {
+        var scenario = new Scenario(1, 1, 1);
+        SimulatedNode node = scenario.getNode(0);
+        scenario.writeToAll(scenario.createKey(0), scenario.createValue(0, 1));
+        scenario.flush(node);
+        SimulatedDisk disk = node.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .forEach(file -> disk.flipBit(file, 0));
+
+        CompletableFuture<?> repair = node.call(dataNode -> dataNode.repair(true));
+        scenario.simulation.runUntil(repair::isDone);
+
+        assertThat(repair).isCompletedExceptionally();
+        assertThat(node.getDataNode().getShard(0).convergence().getStatus().unreadyRanges())
+                .anyMatch(ranges -> ranges.reason().contains("damaged"));
     }
 }

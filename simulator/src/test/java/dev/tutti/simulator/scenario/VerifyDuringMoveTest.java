@@ -21,7 +21,9 @@ class VerifyDuringMoveTest {
         scenario.pauseRepair();
         for (int index = 0; index < KEY_COUNT; index++) {
             scenario.writeOnlyTo(
-                    List.of(scenario.getNode(0), scenario.getNode(1)), scenario.createKey(index), scenario.createValue(0, 1));
+                    List.of(scenario.getNode(0), scenario.getNode(1)),
+                    scenario.createKey(index),
+                    scenario.createValue(0, 1));
         }
         CompletableFuture<VerifyReport> verification = scenario.getNode(0).call(DataNode::verify);
         scenario.simulation.runFor(Duration.ofMillis(100));

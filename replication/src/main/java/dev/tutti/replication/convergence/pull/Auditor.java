@@ -9,21 +9,25 @@ import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.Peer;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
+import dev.tutti.replication.transfer.LocalScan;
 import dev.tutti.replication.transfer.TransferException;
 import dev.tutti.replication.transfer.TransferScope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 
 /**
  * Compares all data with every peer, whatever the watermarks say, and pulls what this copy lacks. It also reads every
- * block, so it finds damage that no request has touched. Confined to the shard's event loop.
+ * block, even without a peer, so it finds damage that no request has touched. Confined to the shard's event loop.
  */
 public final class Auditor {
     private static final String CURSOR_KEY = "convergence/audit-cursor";
@@ -70,6 +74,7 @@ public final class Auditor {
         isStepRunning = true;
         lastStepNanos = context.getNowNanos();
         cursor = replica.getId();
+        long previousCount = auditedRangeCount;
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
         for (Link link : replica.getLinks()) {
             steps.add(() -> auditBatch(List.of(link)).exceptionally(failure -> {
@@ -77,6 +82,11 @@ public final class Auditor {
                 return null;
             }));
         }
+        steps.add(() -> auditedRangeCount == previousCount
+                ? scanLocally(List.of(replica))
+                        .handle((_, failure) ->
+                                failure == null ? "" : ConvergenceContext.describeTransientFailure(failure))
+                : CompletableFuture.completedFuture(null));
         var storedCursor = new byte[Long.BYTES];
         Bytes.putLong(storedCursor, 0, cursor);
         steps.add(() -> context.storage().putState(CURSOR_KEY, storedCursor));
@@ -111,7 +121,25 @@ public final class Auditor {
             }
             batches.forEach(batch -> steps.add(() -> auditBatch(batch)));
         }
+        for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
+            keyspace.getReplicas().stream()
+                    .filter(replica -> replica.getLinks().isEmpty())
+                    .gather(Gatherers.windowFixed(MAX_BATCH_RANGE_COUNT))
+                    .forEach(batch -> steps.add(() -> scanLocally(batch)));
+        }
         return runInOrder(steps);
+    }
+
+    /** Reads the blocks of replicas of one keyspace, which a comparison would have done. */
+    private CompletableFuture<Void> scanLocally(List<RangeReplica> replicas) {
+        var ranges = new BitSet();
+        replicas.stream()
+                .filter(replica -> replica.getPhase() == Phase.WHOLE && !replica.isRetired())
+                .forEach(replica -> ranges.set(replica.range));
+        List<Integer> tableIds = context.getTableIds(replicas.getFirst().keyspace.keyspaceId);
+        return ranges.isEmpty() || tableIds.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : LocalScan.readRanges(context.transfer(), tableIds, ranges);
     }
 
     private CompletableFuture<Void> auditBatch(List<Link> links) {

@@ -1,8 +1,5 @@
 package dev.tutti.replication.convergence.round;
 
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.Arrays;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.round.RoundProtocol.ReplicaReport;
@@ -17,10 +14,13 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,7 +164,8 @@ final class Round {
     }
 
     private IntStream streamRows(int group) {
-        return IntStream.range(group * RoundProtocol.GROUP_SIZE, Math.min((group + 1) * RoundProtocol.GROUP_SIZE, links.length));
+        return IntStream.range(
+                group * RoundProtocol.GROUP_SIZE, Math.min((group + 1) * RoundProtocol.GROUP_SIZE, links.length));
     }
 
     private boolean isGroupEqual(int group) {
@@ -184,7 +185,10 @@ final class Round {
     }
 
     private CompletableFuture<Void> compareRanges(List<Integer> groups) {
-        long[] replicaIds = groups.stream().flatMapToInt(this::streamRows).mapToLong(row -> report.ids()[row]).toArray();
+        long[] replicaIds = groups.stream()
+                .flatMapToInt(this::streamRows)
+                .mapToLong(row -> report.ids()[row])
+                .toArray();
         var request = new TotalsRequest(response.stamp(), replicaIds);
         return context.rpc()
                 .call(

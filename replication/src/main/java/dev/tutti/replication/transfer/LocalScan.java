@@ -1,0 +1,52 @@
+package dev.tutti.replication.transfer;
+
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads local rows in slices of the audit and sends them nowhere, so that storage checks their blocks. */
+public final class LocalScan {
+    private final PartitionScanner scanner;
+    private final int sliceBytes;
+    private boolean isInPartition;
+
+    private LocalScan(PartitionScanner scanner, int sliceBytes) {
+        this.scanner = scanner;
+        this.sliceBytes = sliceBytes;
+    }
+
+    /** Fails with {@link StorageException} at a damaged block, which storage also reports. Call it on the shard's loop. */
+    public static CompletableFuture<Void> readRanges(TransferContext context, List<Integer> tableIds, BitSet ranges) {
+        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null);
+        return context.loop()
+                .getMemory()
+                .callReserved(
+                        MemoryPool.BACKGROUND,
+                        TransferMemory.computeScanReservation(context.storage(), request, 0),
+                        () -> {
+                            var scan = new LocalScan(
+                                    context.storage().openScanner(request),
+                                    context.settings().pageBytes());
+                            return Futures.repeatWhile(
+                                            context.loop(), () -> context.runBlocking(Purpose.AUDIT, scan::readSlice))
+                                    .whenComplete((_, _) -> scan.scanner.close());
+                        });
+    }
+
+    /** Returns whether rows may remain. */
+    private boolean readSlice() throws StorageException {
+        for (int readBytes = 0; readBytes < sliceBytes; ) {
+            if (!isInPartition && !scanner.nextPartition()) {
+                return false;
+            }
+            isInPartition = scanner.nextRow();
+            readBytes += isInPartition ? scanner.getRow().rowLength() : 1;
+        }
+        return true;
+    }
+}
