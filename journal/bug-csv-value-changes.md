@@ -16,7 +16,8 @@ least duration. A field that a stored value lacks, as after `ALTER TYPE ADD`, is
 **Rejected.** Refusing such exports would leave a table without one. Omitting absent fields is no solution, because CQL pads a literal
 with nulls, and a key from a hand-written file must equal CQL's.
 
-**Cost.** An export parses what it formats. Other programs cannot read the two new forms, and the previous release refuses them.
+**Cost.** An export parses what it formats. For 200,000 short rows on one node, with three shared processors and two runs each, it took 5.4 s
+instead of 3.7 s, and the import 16.3 s instead of 14.4 to 15.8 s. Other programs, and the previous release, cannot read the two new forms.
 
 **Tests.** `CsvRoundTripTest` compares the bytes of random values in random tables; all of its seeds failed before.
 `ShellExactnessTest.copiesABlankCompositeKeyALeadingNullAndAReservedName`, `ValueTextTest`.

@@ -9,7 +9,7 @@ unlikes were undone.
 |---|---|---|
 | Java | Per attempt | The run above |
 | gocql | Per frame, and so per attempt | Its source |
-| Node.js | Again if a retry changes the consistency level | Its source |
+| Node.js | Once, but again for a batch whose retry changes the consistency level | Its source |
 | Python | Once per execution, so only the application's own retry gets a new one | Its source |
 
 **Fix.** The advice requires an explicit timestamp, which holds for every driver, and the example sets one.
