@@ -160,6 +160,7 @@ class RelocationTest {
         TestCluster cluster = TestCluster.start(3);
         Node original = cluster.get(1);
         Node copy = cluster.addNode(original.rack);
+        copy.trustsTimedDiskProofs = true;
         copy.machine.getDisk().restore(original.machine.getDisk().createImage());
         cluster.isolate(List.of(original, cluster.get(2)));
 

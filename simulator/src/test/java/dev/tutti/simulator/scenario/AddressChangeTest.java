@@ -6,12 +6,14 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 
 /** Data directories that start at other addresses. */
@@ -53,15 +55,24 @@ class AddressChangeTest {
 
     @Test
     void acknowledgesNoWriteAtCopyWhileOriginalHasQuorum() {
-        var scenario = new Scenario(1, 5, 3);
+        requireNoSecondQuorum(Scenario.createWithTimedProofs(true, 1, 5, 3), SimulatedDisk::restoreFiles);
+    }
+
+    @Test
+    void acknowledgesNoWriteAtBlockLevelCloneWhileOriginalHasQuorum() {
+        requireNoSecondQuorum(new Scenario(1, 5, 3), SimulatedDisk::restore);
+    }
+
+    private static void requireNoSecondQuorum(
+            Scenario scenario, BiConsumer<SimulatedDisk, SimulatedDisk.Image> copyDisk) {
         PartitionKey key = scenario.createKey(0);
         List<SimulatedNode> replicas = listReplicas(scenario, key);
         List<String> minority =
                 List.of(replicas.get(0).getAddress(), replicas.get(1).getAddress());
         SimulatedNode copy = scenario.cluster.addNode(replicas.getFirst().getRack());
-        copy.getMachine()
-                .getDisk()
-                .restoreFiles(replicas.getFirst().getMachine().getDisk().createImage());
+        copyDisk.accept(
+                copy.getMachine().getDisk(),
+                replicas.getFirst().getMachine().getDisk().createImage());
         List<String> majority = scenario.cluster.getNodes().stream()
                 .map(SimulatedNode::getAddress)
                 .filter(address -> !minority.contains(address))
