@@ -217,8 +217,10 @@ public final class DataNode {
     /** Lets the node vote on metadata, and see {@link dev.tutti.replication.convergence.Convergence#overrideReadReadiness}. */
     public CompletableFuture<?> overrideReadReadiness() {
         return cluster.trustVotes()
-                .thenCompose(_ -> callOnShards(shard -> CompletableFuture.completedFuture(
-                        shard.context().convergence().overrideReadReadiness())));
+                .thenCompose(_ -> callOnShards(shard -> shard.context()
+                        .storage()
+                        .recoverDamagedBlocks()
+                        .thenApply(_ -> shard.context().convergence().overrideReadReadiness())));
     }
 
     /** Compares all copies in the whole cluster. */

@@ -134,6 +134,9 @@ public interface StorageEngine {
      */
     CompletableFuture<Void> acknowledgeDamage(DamageReport report);
 
+    /** Reads damaged blocks again, unless a compaction has dropped them, and serves those that are intact after all. */
+    CompletableFuture<?> recoverDamagedBlocks();
+
     /**
      * Sets what is called if writing the log or the manifest fails for another reason than a full disk. The engine
      * then serves nothing more, and the node must stop. By default the failure is thrown on the loop.

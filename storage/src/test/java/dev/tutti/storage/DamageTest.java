@@ -5,6 +5,7 @@ import static dev.tutti.storage.TestMutations.createInsert;
 import static dev.tutti.storage.TestMutations.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.UnsupportedFormatException;
@@ -117,6 +118,88 @@ class DamageTest {
         fixture.await(fixture.openEngine());
 
         assertReportedUntilAcknowledged();
+    }
+
+    @Test
+    void reportsLogThatIsMissingBeforeTheFirstFlush() {
+        fixture.write(MUTATIONS.getFirst());
+        fixture.listFiles("log-").forEach(file -> replaceFile(file, _ -> null));
+        fixture.await(fixture.openEngine());
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @Test
+    void reportsMissingSegmentInWhichTheLastFrameEnds() {
+        fixture.write(createInsert(createKey(0), 0, 1, new byte[40 << 10]));
+        fixture.listFiles("log-").stream().skip(1).forEach(file -> replaceFile(file, _ -> null));
+        fixture.await(fixture.openEngine());
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"log-1", "manifest"})
+    void startsDespiteUnreadableSectorThatHoldsNothingUnique(String namePrefix) throws StorageException {
+        fixture.writeFile(MUTATIONS.subList(0, 3));
+        Path file = fixture.listFiles(namePrefix).getFirst();
+        fixture.disk.failReads(file, fixture.disk.readFile(file).length - 1, Integer.MAX_VALUE);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.scanAll()).hasSize(3);
+    }
+
+    @Test
+    void reportsUnreadableTrailer() {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failReads(file, fixture.disk.readFile(file).length - 1, Integer.MAX_VALUE);
+        fixture.restartAfterPowerLoss();
+
+        assertReportedUntilAcknowledged();
+    }
+
+    @Test
+    void reportsUnreadableLastFrame() {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+        fixture.disk.failReads(fixture.listFiles("log-0").getFirst(), 2 * FRAME_BYTES, Integer.MAX_VALUE);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.engine.getDamage().description()).contains("log-0", "unreadable");
+    }
+
+    @Test
+    void reportsNothingAfterOneFailedRead() throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        fixture.disk.failReads(fixture.listFiles("data-").getFirst(), 2_000, 1);
+
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 2_400, 3_000, 4_000})
+    void hidesOnlyTheBlocksOfAnUnreadableSectorAndRecoversThem(int position) throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failReads(file, position, Integer.MAX_VALUE);
+        while (catchThrowable(fixture::scanAll) instanceof StorageException) {
+            fixture.simulation.runUntil(() -> fixture.engine.getDamage() != null);
+            fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        }
+        // A sector of 512 bytes overlaps up to four blocks of these settings, with about 11 rows each.
+        int intactCount = fixture.scanAll().size();
+        assertThat(intactCount).isBetween(MUTATIONS.size() - 44, MUTATIONS.size() - 1);
+
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+        assertThat(fixture.scanAll()).hasSize(intactCount);
+        MUTATIONS.forEach(mutation -> fixture.readTimestamps(mutation.key()));
+
+        fixture.disk.failReads(file, 0, 0);
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+        assertThat(MUTATIONS)
+                .allMatch(mutation -> fixture.readTimestamps(mutation.key()).size() == 1);
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
     }
 
     @Test

@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.DiskFullException;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.core.runtime.WorkClass;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -47,7 +48,7 @@ public final class DurableFile {
         if (!fileSystem.exists(path)) {
             return new Reading(null, false);
         }
-        byte[] file = fileSystem.readAllBytes(path);
+        byte[] file = SalvagingReader.readAllBytes(fileSystem, path);
         byte[] content = FORMAT.decode(file, path);
         if (content == null) {
             LOGGER.error("both copies in {} are damaged", path);

@@ -28,6 +28,9 @@ public final class SimulatedDisk {
     private long lastCopyId = 1;
     private int sectorBytes = FileSystem.MAX_SECTOR_BYTES;
     private int failingSyncCount;
+    private @Nullable Path unreadableFile;
+    private int unreadablePosition;
+    private int remainingReadFailureCount;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
 
@@ -108,6 +111,20 @@ public final class SimulatedDisk {
     /** Inverts a random bit of the byte at position, in the page cache and on the medium. */
     public void flipBit(Path file, int position) {
         getInode(file).flipBit(position, random.nextInt(Byte.SIZE));
+    }
+
+    /** Makes the next failureCount reads that include the byte at position fail, as an unreadable sector does. */
+    public void failReads(Path file, int position, int failureCount) {
+        unreadableFile = file;
+        unreadablePosition = position;
+        remainingReadFailureCount = failureCount;
+    }
+
+    boolean consumeReadFailure(Path file, long position, int length) {
+        return file.equals(unreadableFile)
+                && position <= unreadablePosition
+                && unreadablePosition < position + length
+                && remainingReadFailureCount-- > 0;
     }
 
     public Image createImage() {

@@ -147,6 +147,9 @@ final class SimulatedFileSystem implements FileSystem {
             if (position + length > getSize()) {
                 throw new EOFException(length + " bytes at " + position + " exceed the size of " + file);
             }
+            if (disk.consumeReadFailure(file, position, length)) {
+                throw new IOException("cannot read " + file + " at position=" + position + ": Input/output error");
+            }
             inode.read((int) position, target, offset, length);
         }
 

@@ -57,7 +57,7 @@ final class PartCopyTest {
         SortedFile file = writeFile(store);
         Path source = store.getPath(file.getId());
         content = fileSystem.readAllBytes(source);
-        Manifest manifest = Manifest.createEmpty(new Manifest.Layout(16, MIB, 512, 0, true, 0, 1), 0)
+        Manifest manifest = Manifest.createEmpty(new Manifest.Layout(16, MIB, 512, 0, true, 0, 1, false), 0)
                 .addFiles(List.of(file), 0, _ -> 0);
         links.linkPart(PART_NAME, new CapturedView(new SavedView(manifest, List.of(FILE_NAME)), List.of(source)));
         file.delete();

@@ -5,6 +5,7 @@ import dev.tutti.core.runtime.FileHandle;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
@@ -39,11 +40,21 @@ final class DiskFileHandle implements FileHandle {
     @Override
     public void read(long position, byte[] target, int offset, int length) throws IOException {
         for (int readBytes = 0; readBytes < length; ) {
-            int byteCount = channel.read(wrap(target, offset + readBytes, length - readBytes), position + readBytes);
+            int byteCount = readOnce(wrap(target, offset + readBytes, length - readBytes), position + readBytes);
             if (byteCount < 0) {
                 throw new EOFException(path + " ends before position=" + position + " plus length=" + length);
             }
             readBytes += byteCount;
+        }
+    }
+
+    private int readOnce(ByteBuffer target, long position) throws IOException {
+        try {
+            return channel.read(target, position);
+        } catch (ClosedChannelException e) {
+            throw e;
+        } catch (IOException e) {
+            throw new IOException("cannot read " + path + " at position=" + position + ": " + e.getMessage(), e);
         }
     }
 

@@ -1,10 +1,15 @@
 package dev.tutti.storage.catalog;
 
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageException;
+import dev.tutti.storage.file.BlockVerifier;
 import dev.tutti.storage.file.DamagedBlock;
 import dev.tutti.storage.file.DamagedBlockException;
+import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.task.StorageTasks;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
@@ -90,6 +95,43 @@ public final class DamageTracker {
         var _ = catalog.edit(
                 List.of(), manifest -> manifest.addDamagedBlock(fileId, block).withDamage(newReport), () -> {});
         listener.accept(newReport);
+    }
+
+    /**
+     * Reads the recoverable blocks again, and shows those that are intact.
+     *
+     * @param invalidateCaches runs with the ranges whose content changes, in the task that changes it
+     */
+    public CompletableFuture<?> recoverBlocks(StorageTasks tasks, Consumer<BitSet> invalidateCaches) {
+        List<LiveFile> files = catalog.pin(catalog.getView().files().listAll().stream()
+                .filter(source -> source.getDamagedBlocks().stream().anyMatch(DamagedBlock::isRecoverable))
+                .toList());
+        return Futures.collect(files.stream()
+                .map(source -> tasks.runNow(WorkClass.READ, () -> findIntactBlocks(source))
+                        .thenCompose(blocks -> showBlocks(source, blocks, invalidateCaches))
+                        .whenComplete((_, _) -> catalog.unpin(List.of(source))))
+                .toList());
+    }
+
+    private static List<DamagedBlock> findIntactBlocks(LiveFile source) {
+        return source.getDamagedBlocks().stream()
+                .filter(block -> block.isRecoverable()
+                        && BlockVerifier.isIntact(source.file(), block, source.getDamagedBlocks()))
+                .toList();
+    }
+
+    private CompletableFuture<Boolean> showBlocks(
+            LiveFile source, List<DamagedBlock> blocks, Consumer<BitSet> invalidateCaches) {
+        long fileId = source.file().getId();
+        if (blocks.isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return catalog.edit(List.of(), manifest -> manifest.removeDamagedBlocks(fileId, blocks), () -> {
+                    LOGGER.info("{} blocks of file {} are readable again", blocks.size(), fileId);
+                    blocks.forEach(block -> reportedBlocks.remove(new BlockAddress(fileId, block.offset())));
+                    invalidateCaches.accept(source.getRanges());
+                })
+                .thenApply(_ -> true);
     }
 
     public CompletableFuture<Void> acknowledge(DamageReport acknowledged) {

@@ -45,6 +45,8 @@ public record Manifest(
      *
      * @param isLogShared false in format version 1, where each shard has a log in its own directory
      * @param shardCount 0 in format version 1
+     * @param isLogCreated whether the segment at logStartPosition has existed. It matters only until replay starts behind
+     *     that position, and a crash may leave it set in some shards only.
      */
     public record Layout(
             int rangeCount,
@@ -53,7 +55,8 @@ public record Manifest(
             int logSalt,
             boolean isLogShared,
             long logStartPosition,
-            int shardCount) {
+            int shardCount,
+            boolean isLogCreated) {
         /** Format version 1 lacks logSectorBytes. */
         public Layout {
             logSectorBytes = isLogShared ? logSectorBytes : FileSystem.MAX_SECTOR_BYTES;
@@ -61,7 +64,26 @@ public record Manifest(
 
         public Layout withShardCount(int newShardCount) {
             return new Layout(
-                    rangeCount, logSegmentBytes, logSectorBytes, logSalt, isLogShared, logStartPosition, newShardCount);
+                    rangeCount,
+                    logSegmentBytes,
+                    logSectorBytes,
+                    logSalt,
+                    isLogShared,
+                    logStartPosition,
+                    newShardCount,
+                    isLogCreated);
+        }
+
+        public Layout withLogCreated(boolean newIsLogCreated) {
+            return new Layout(
+                    rangeCount,
+                    logSegmentBytes,
+                    logSectorBytes,
+                    logSalt,
+                    isLogShared,
+                    logStartPosition,
+                    shardCount,
+                    newIsLogCreated);
         }
 
         public LogLayout locateLog(Path directory) {
@@ -121,16 +143,9 @@ public record Manifest(
                     id, sizeBytes, sequence, damagedBlocks, runId, liveSpans, foreignRangeBits, version1Id);
         }
 
-        private FileEntry addDamagedBlock(DamagedBlock block) {
+        private FileEntry withDamagedBlocks(List<DamagedBlock> blocks) {
             return new FileEntry(
-                    id,
-                    sizeBytes,
-                    discardSequence,
-                    append(damagedBlocks, block),
-                    runId,
-                    liveSpans,
-                    foreignRangeBits,
-                    version1Id);
+                    id, sizeBytes, discardSequence, blocks, runId, liveSpans, foreignRangeBits, version1Id);
         }
 
         private FileEntry removeSpan(KeySpan removed) {
@@ -262,8 +277,22 @@ public record Manifest(
 
     public Manifest addDamagedBlock(long fileId, DamagedBlock block) {
         return withFiles(files.stream()
-                .map(file -> file.id() == fileId ? file.addDamagedBlock(block) : file)
+                .map(file -> file.id() == fileId ? file.withDamagedBlocks(append(file.damagedBlocks(), block)) : file)
                 .toList());
+    }
+
+    public Manifest removeDamagedBlocks(long fileId, List<DamagedBlock> blocks) {
+        return withFiles(files.stream()
+                .map(file -> file.id() == fileId
+                        ? file.withDamagedBlocks(file.damagedBlocks().stream()
+                                .filter(block -> !blocks.contains(block))
+                                .toList())
+                        : file)
+                .toList());
+    }
+
+    public Manifest withLayout(Layout newLayout) {
+        return new Manifest(newLayout, checkpoint, files, discards, discardSequence, damage, generation);
     }
 
     /** Returns the visible part of entry's file. */

@@ -3,6 +3,7 @@ package dev.tutti.storage.catalog;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,8 @@ public record ManifestFile(FileSystem fileSystem, Path directory) {
     /** Returns null if the file is missing or both halves are corrupt. */
     public @Nullable Manifest read() throws IOException {
         Path file = directory.resolve(NAME);
-        byte[] content = fileSystem.exists(file) ? FORMAT.decode(fileSystem.readAllBytes(file), file) : null;
+        byte[] content =
+                fileSystem.exists(file) ? FORMAT.decode(SalvagingReader.readAllBytes(fileSystem, file), file) : null;
         return content == null ? null : Cbor.decode(content, Manifest.class);
     }
 }

@@ -49,7 +49,8 @@ final class ShadowedDataProbe {
             for (TableSummary table : source.file().getSummary().tables()) {
                 if (table.tableId() == key.tableId()
                         && table.minTimestamp() < minTimestamp
-                        && opener.open(source, key) != null) {
+                        // A damaged block may turn out to be readable.
+                        && (source.isHiddenByDamage(key) || opener.open(source, key) != null)) {
                     minTimestamp = table.minTimestamp();
                 }
             }

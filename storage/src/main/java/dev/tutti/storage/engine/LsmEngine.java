@@ -331,6 +331,11 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
+    public CompletableFuture<?> recoverDamagedBlocks() {
+        return damage.recoverBlocks(tasks, reads.getCache()::invalidate);
+    }
+
+    @Override
     public void setFailureListener(Consumer<IOException> listener) {
         failureListener = listener;
     }

@@ -62,7 +62,8 @@ final class NodeRecovery {
                     newLogSalt,
                     true,
                     endPosition,
-                    shards.size());
+                    shards.size(),
+                    false);
         }
         for (Recovery shard : shards) {
             shard.writeManifest(layout, endPosition, hasLog);
@@ -70,6 +71,7 @@ final class NodeRecovery {
         // Repairs hide the damage, so every shard has recorded it first.
         var results = new ArrayList<Recovery.Result>();
         for (Recovery shard : shards) {
+            shard.recordLogCreation();
             results.add(shard.repair(endPosition));
         }
         var log = new RecoveredLog(

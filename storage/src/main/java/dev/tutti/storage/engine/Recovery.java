@@ -111,6 +111,7 @@ final class Recovery {
         logs.add(log);
         log.replay(
                 position,
+                layout.isLogCreated(),
                 layout.isLogShared()
                         ? payload -> FramePayload.readSections(payload, shard, this::applyRecord)
                         : payload -> FramePayload.readRecords(payload, this::applyRecord));
@@ -124,7 +125,9 @@ final class Recovery {
     }
 
     Optional<Manifest.Layout> findSharedLayout() {
-        return Optional.ofNullable(storedManifest).map(Manifest::layout).filter(Manifest.Layout::isLogShared);
+        return Optional.ofNullable(storedManifest)
+                .map(stored -> stored.layout().withLogCreated(false))
+                .filter(Manifest.Layout::isLogShared);
     }
 
     long getEndPosition() {
@@ -179,6 +182,20 @@ final class Recovery {
             }
         }
         fileSystem.syncDirectory(directory);
+    }
+
+    /**
+     * Makes a missing log detectable before the first flush, when it would look like one that was never created. Call
+     * this once every shard has written its manifest.
+     */
+    void recordLogCreation() throws IOException {
+        Manifest current = Objects.requireNonNull(manifest, "the manifest is not written");
+        Manifest.Layout layout = current.layout();
+        if (!layout.isLogCreated() && current.checkpoint().logPosition() == layout.logStartPosition()) {
+            layout.locateLog(logDirectory).createFirstSegment(fileSystem);
+            manifest = current.withLayout(layout.withLogCreated(true));
+            manifestFile.write(manifest);
+        }
     }
 
     /** Call this once every shard has written its manifest. */

@@ -3,6 +3,7 @@ package dev.tutti.storage.file;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.memory.ReadAllowance;
+import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.storage.rows.DetachedValue;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -136,7 +137,7 @@ final class BlockReader {
             checkBlockSize(index.getBlockLength(entry));
             stored.clear().reserve(length);
             if (loopCache == null) {
-                file.getHandle().read(offset, stored.array(), 0, length);
+                readWithReadAhead(file, offset, index.getBlockLength(entry));
             } else if (!file.getHandle().tryRead(offset, stored.array(), 0, length)) {
                 throw new WouldBlockException();
             }
@@ -144,6 +145,16 @@ final class BlockReader {
             storedOffset = offset;
         }
         return (int) (offset - storedOffset);
+    }
+
+    /** Fills stored, or else only its first block, which an unreadable sector of a later one must not condemn. */
+    private void readWithReadAhead(SortedFile file, long offset, int blockLength) throws IOException {
+        try {
+            file.getHandle().read(offset, stored.array(), 0, stored.length());
+        } catch (IOException _) {
+            stored.truncate(blockLength);
+            SalvagingReader.read(file.getHandle(), offset, stored.array(), 0, blockLength);
+        }
     }
 
     private int getContentLength(int start, int blockLength) {

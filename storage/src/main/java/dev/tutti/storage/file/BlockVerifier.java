@@ -2,8 +2,10 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Verifies the checksums of a sorted file without decoding its rows. */
 public final class BlockVerifier {
@@ -31,6 +33,25 @@ public final class BlockVerifier {
         }
     }
 
+    /** Returns whether block, which is one of knownDamage, is intact after all. Blocks. */
+    public static boolean isIntact(SortedFile file, DamagedBlock block, List<DamagedBlock> knownDamage) {
+        BlockIndex root = file.getRoot();
+        // A segment's index follows its blocks.
+        long indexOffset = IntStream.range(0, root.getEntryCount())
+                .mapToLong(root::getBlockOffset)
+                .filter(offset -> offset >= block.offset())
+                .findFirst()
+                .orElseThrow();
+        List<DamagedBlock> others =
+                knownDamage.stream().filter(other -> !other.equals(block)).toList();
+        try {
+            verifySpan(file, indexOffset, indexOffset + 1, others);
+            return others.stream().noneMatch(other -> other.offset() == indexOffset);
+        } catch (IOException | MalformedDataException _) {
+            return false;
+        }
+    }
+
     private static void verifySegment(
             SortedFile file, long indexOffset, int indexLength, List<DamagedBlock> knownDamage) throws IOException {
         var index = new BlockIndex(file.readMetadataBlock(indexOffset, indexLength));
@@ -43,7 +64,7 @@ public final class BlockVerifier {
             }
             int length = Math.toIntExact(index.getBlockOffset(end - 1) + index.getBlockLength(end - 1) - offset);
             buffer.clear().reserve(length);
-            file.getHandle().read(offset, buffer.array(), 0, length);
+            SalvagingReader.read(file.getHandle(), offset, buffer.array(), 0, length);
             for (int entry = first; entry < end; entry++) {
                 long blockOffset = index.getBlockOffset(entry);
                 if (knownDamage.stream().noneMatch(block -> block.offset() == blockOffset)) {

@@ -5,8 +5,12 @@ import dev.tutti.core.data.PartitionKey;
 /**
  * A block that readers treat as empty, and the partitions of which it may have held rows, both ends inclusive. Their
  * rows in the file's other blocks are hidden too, since those could be part of a write whose rest is lost.
+ *
+ * @param isRecoverable whether the block may be shown again, because no tombstone of its partitions is purged while it
+ *     is hidden. False in the records of earlier releases.
  */
-public record DamagedBlock(long offset, int firstTableId, long firstToken, int lastTableId, long lastToken) {
+public record DamagedBlock(
+        long offset, int firstTableId, long firstToken, int lastTableId, long lastToken, boolean isRecoverable) {
     boolean spans(PartitionKey key) {
         return compare(key, firstTableId, firstToken) >= 0 && compare(key, lastTableId, lastToken) <= 0;
     }

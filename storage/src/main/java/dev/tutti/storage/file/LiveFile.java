@@ -165,7 +165,7 @@ public final class LiveFile {
         if (!hasHiddenAtoms()) {
             return NOTHING_DISCARDED;
         }
-        if (damagedBlocks.stream().anyMatch(block -> block.spans(key))) {
+        if (isHiddenByDamage(key)) {
             return Long.MAX_VALUE;
         }
         long stamp = NOTHING_DISCARDED;
@@ -175,6 +175,14 @@ public final class LiveFile {
             }
         }
         return stamp;
+    }
+
+    public boolean isHiddenByDamage(PartitionKey key) {
+        return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.spans(key));
+    }
+
+    public List<DamagedBlock> getDamagedBlocks() {
+        return damagedBlocks;
     }
 
     boolean isDamaged(long blockOffset) {

@@ -7,6 +7,7 @@ import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.memory.ReadAllowance;
+import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.storage.rows.DetachedValue;
 import java.io.IOException;
 import java.util.Arrays;
@@ -148,7 +149,7 @@ public final class MergeMemory {
             ReadAllowance.checkBlock(MergeMemory.this, length);
             var stored = new byte[length];
             try {
-                file.getHandle().read(offset, stored, 0, length);
+                SalvagingReader.read(file.getHandle(), offset, stored, 0, length);
                 return BlockCodec.decodeInPlace(
                         stored,
                         file.getChecksumSeed(),

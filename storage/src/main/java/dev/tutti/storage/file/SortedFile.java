@@ -8,6 +8,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.SalvagingReader;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.rows.KeySpan;
 import java.io.IOException;
@@ -87,7 +88,7 @@ public final class SortedFile {
             throw new MalformedDataException("block of " + length + " bytes at offset " + offset);
         }
         var stored = new byte[length];
-        handle.read(offset, stored, 0, length);
+        SalvagingReader.read(handle, offset, stored, 0, length);
         return stored;
     }
 
@@ -208,7 +209,7 @@ public final class SortedFile {
         long offset = index.getBlockOffset(entry);
         String message = "block at offset " + offset + " of " + store.getPath(id) + " is unreadable: " + cause;
         var block = new DamagedBlock(
-                offset, blockStart.tableId(), blockStart.token(), index.getTableId(entry), index.getToken(entry));
+                offset, blockStart.tableId(), blockStart.token(), index.getTableId(entry), index.getToken(entry), true);
         return new DamagedBlockException(message, id, block, affectedRanges, cause);
     }
 }

@@ -6,6 +6,7 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.bytes.UnsupportedFormatException;
 import dev.tutti.core.runtime.FileHandle;
+import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -38,7 +39,7 @@ record Trailer(@Nullable UUID uniqueId, int rootLength, int summaryLength) {
             throw new MalformedDataException("size is " + sizeBytes + " bytes, less than a trailer");
         }
         var tail = new byte[STORED_BYTES];
-        handle.read(sizeBytes - STORED_BYTES, tail, 0, STORED_BYTES);
+        SalvagingReader.read(handle, sizeBytes - STORED_BYTES, tail, 0, STORED_BYTES);
         boolean isVersion1 = Bytes.getInt(tail, STORED_BYTES - COMMON_BYTES + Integer.BYTES) == 1;
         int length = isVersion1 ? VERSION_1_STORED_BYTES : STORED_BYTES;
         var content = new ByteWriter();

@@ -2,6 +2,7 @@ package dev.tutti.storage.log;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,7 @@ public record LogLayout(Path directory, int segmentBytes, int sectorBytes, int s
     static final int HEADER_BYTES = 20;
     static final String UNFINISHED_SEGMENT_NAME = "log.tmp";
 
+    private static final int ZEROING_STEP_BYTES = 1 << 20;
     private static final int PAYLOAD_LENGTH = 8;
     private static final int PAYLOAD_CHECKSUM = 12;
     private static final int HEADER_CHECKSUM = 16;
@@ -56,6 +58,33 @@ public record LogLayout(Path directory, int segmentBytes, int sectorBytes, int s
                 fileSystem.delete(directory.resolve(name));
             }
         }
+    }
+
+    /** Creates the segment of the first frame, unless it exists. Blocks. */
+    public void createFirstSegment(FileSystem fileSystem) throws IOException {
+        Path file = getPath(getSegment(startPosition));
+        if (!fileSystem.exists(file)) {
+            fileSystem.rename(createZeroedFile(fileSystem), file);
+            fileSystem.syncDirectory(directory);
+        }
+    }
+
+    /** Returns a file that becomes a segment by a rename. Blocks. */
+    Path createZeroedFile(FileSystem fileSystem) throws IOException {
+        Path file = directory.resolve(UNFINISHED_SEGMENT_NAME);
+        fileSystem.delete(file);
+        var zeros = new byte[Math.min(ZEROING_STEP_BYTES, segmentBytes)];
+        try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.WRITE)) {
+            for (int offset = 0; offset < segmentBytes; offset += zeros.length) {
+                handle.write(offset, zeros, 0, Math.min(zeros.length, segmentBytes - offset));
+                handle.sync();
+            }
+        } catch (IOException e) {
+            // A flush may need the space, and frees segments.
+            fileSystem.delete(file);
+            throw e;
+        }
+        return file;
     }
 
     Path getPath(long segment) {

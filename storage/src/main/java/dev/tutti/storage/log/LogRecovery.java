@@ -4,8 +4,10 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -20,6 +22,7 @@ public final class LogRecovery {
     private final LogLayout layout;
     private final NavigableSet<Long> segments;
     private final NavigableSet<Long> truncatedSegments = new TreeSet<>();
+    private final NavigableSet<Long> unreadablePositions = new TreeSet<>();
     private final byte[] segmentContent;
     private long loadedSegment = -1;
     private long lastFramePosition = Long.MAX_VALUE;
@@ -34,9 +37,15 @@ public final class LogRecovery {
         segments = LogLayout.listSegments(fileSystem, layout.directory());
     }
 
-    /** Passes the payload of every intact frame at or after startPosition to consumer. */
-    public void replay(long startPosition, Consumer<ByteReader> consumer) throws IOException {
+    /**
+     * Passes the payload of every intact frame at or after startPosition to consumer.
+     *
+     * @param isCreated whether the first segment is known to have existed
+     */
+    public void replay(long startPosition, boolean isCreated, Consumer<ByteReader> consumer) throws IOException {
         endPosition = startPosition;
+        // The end of the last frame that has a valid header, whatever its payload.
+        long writtenEndPosition = startPosition;
         long limit = segments.isEmpty() ? 0 : (segments.last() + 1) * layout.segmentBytes();
         var header = new ByteWriter();
         var payload = new ByteWriter();
@@ -50,6 +59,7 @@ public final class LogRecovery {
             }
             endPosition = position;
             int payloadLength = LogLayout.getPayloadLength(header.array());
+            writtenEndPosition = position + layout.getFrameLength(payloadLength);
             if (payloadLength >= 0 && payloadLength < limit - position) {
                 read(position + LogLayout.HEADER_BYTES, payloadLength, payload);
                 if (LogLayout.isValidPayload(header.array(), payload)) {
@@ -62,8 +72,15 @@ public final class LogRecovery {
             }
         }
         // A frame is written only once the segment that its successor starts in exists.
-        if (endPosition > layout.startPosition() && !segments.contains(layout.getSegment(endPosition))) {
-            damage = layout.getPath(layout.getSegment(endPosition)) + " is missing";
+        for (long position : List.of(endPosition, writtenEndPosition)) {
+            if ((isCreated || position > layout.startPosition()) && !segments.contains(layout.getSegment(position))) {
+                damage = layout.getPath(layout.getSegment(position)) + " is missing";
+            }
+        }
+        // An acknowledged last frame that cannot be read would pass for a torn or unwritten one.
+        Long unreadablePosition = unreadablePositions.ceiling(endPosition);
+        if (unreadablePosition != null && unreadablePosition < Math.max(writtenEndPosition, endPosition + 1)) {
+            damage = layout.getPath(layout.getSegment(unreadablePosition)) + " is unreadable at the end of the log";
         }
     }
 
@@ -90,7 +107,8 @@ public final class LogRecovery {
                 // The last process may have been killed during a write, which must be durable before it is exposed.
                 handle.sync();
                 length = (int) Math.min(handle.getSize(), segmentContent.length);
-                handle.read(0, segmentContent, 0, length);
+                SalvagingReader.read(handle, 0, segmentContent, 0, length)
+                        .forEach(offset -> unreadablePositions.add(segment * layout.segmentBytes() + offset));
             }
             if (length < segmentContent.length) {
                 truncatedSegments.add(segment);
@@ -122,9 +140,12 @@ public final class LogRecovery {
             int offset = layout.getOffset(position);
             int length = (int) Math.min(endPosition - position, segmentContent.length - offset);
             loadSegment(segment);
-            try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {
-                handle.write(offset, segmentContent, offset, length);
-                handle.sync();
+            // A sector may have been readable during replay, and its zeros would destroy the frame.
+            if (unreadablePositions.subSet(position, position + length).isEmpty()) {
+                try (FileHandle handle = fileSystem.open(layout.getPath(segment), FileSystem.Mode.WRITE)) {
+                    handle.write(offset, segmentContent, offset, length);
+                    handle.sync();
+                }
             }
             position += length;
         }

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * obsolete segments where it can and zeroes new ones otherwise. Confined to the loop.
  */
 final class SegmentPool {
-    private static final int ZEROING_STEP_BYTES = 1 << 20;
 
     private final StorageTasks tasks;
     private final FileSystem fileSystem;
@@ -109,28 +108,12 @@ final class SegmentPool {
 
     private FileHandle openSegment(long segment, boolean exists, @Nullable Long recycledSegment) throws IOException {
         if (!exists) {
-            Path source = recycledSegment == null ? createZeroedFile() : layout.getPath(recycledSegment);
+            Path source =
+                    recycledSegment == null ? layout.createZeroedFile(fileSystem) : layout.getPath(recycledSegment);
             fileSystem.rename(source, layout.getPath(segment));
             fileSystem.syncDirectory(layout.directory());
         }
         return fileSystem.open(layout.getPath(segment), FileSystem.Mode.SYNCHRONOUS);
-    }
-
-    private Path createZeroedFile() throws IOException {
-        Path file = layout.directory().resolve(LogLayout.UNFINISHED_SEGMENT_NAME);
-        fileSystem.delete(file);
-        var zeros = new byte[Math.min(ZEROING_STEP_BYTES, layout.segmentBytes())];
-        try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.WRITE)) {
-            for (int offset = 0; offset < layout.segmentBytes(); offset += zeros.length) {
-                handle.write(offset, zeros, 0, Math.min(zeros.length, layout.segmentBytes() - offset));
-                handle.sync();
-            }
-        } catch (IOException e) {
-            // A flush may need the space, and frees segments.
-            fileSystem.delete(file);
-            throw e;
-        }
-        return file;
     }
 
     /** Thread-safe. */
