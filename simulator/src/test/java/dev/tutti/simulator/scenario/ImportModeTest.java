@@ -92,6 +92,23 @@ class ImportModeTest {
     }
 
     @Test
+    void importsAtQuorumAfterPullingFromAReplicaThatWasCutOffWhenTheOptionWasSet() {
+        run(CREATE);
+        SimulatedNode absentNode = scenario.getNode(2);
+        scenario.isolateNode(absentNode);
+        assertThat(execute(QUORUM, ENABLE).error()).isNull();
+        scenario.simulation.runFor(Scenario.GRACE.multipliedBy(3));
+        for (int key = 1; key <= 10; key++) {
+            assertThat(execute(QUORUM, INSERT.formatted(key)).message()).isEmpty();
+        }
+        scenario.simulation.getNetwork().heal();
+        compactAfterGrace();
+
+        assertThat(execute(QUORUM, INSERT.formatted(11)).message()).isEmpty();
+        assertThat(readValues()).hasSize(11);
+    }
+
+    @Test
     void refusesWhatMayHaveBeenPurgedUntilTheTableIsTruncated() {
         run(CREATE, "DELETE FROM music.pairs WHERE key = 1");
         scenario.purge();

@@ -310,7 +310,10 @@ public final class PullScheduler {
                 localTotals[index] = replica.total.getValue(response.stamp());
             }
         }
-        purgeRules.adoptTimestampFloors(response.timestampFloors());
+        // Any other pull fills a copy whose own floors already cover every purge that its seal has permitted.
+        if (kind == LaneKind.SNAPSHOT) {
+            purgeRules.adoptTimestampFloors(response.timestampFloors());
+        }
     }
 
     private void recordPull(List<Link> links, long generation, PullResponse response, @Nullable Long[] localTotals) {
