@@ -127,17 +127,19 @@ abstract class Attempt implements ReplicaResponder {
 
     final RequestFailure.Failed describeFailure() {
         String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + refusal.getDescription();
+        Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
         return new RequestFailure.Failed(
-                route.getRequiredCount(request.consistency),
-                route.getCount(succeededMask),
+                tally.requiredCount(),
+                tally.count(),
                 Integer.bitCount(failedMask),
                 request.describeShortfall(cause));
     }
 
     final void expire() {
         deactivate();
-        int requiredCount = route.getRequiredCount(request.consistency);
-        int receivedCount = route.getCount(succeededMask);
+        Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
+        int requiredCount = tally.requiredCount();
+        int receivedCount = tally.count();
         String cause = receivedCount + " of " + requiredCount + " required replicas answered before the timeout";
         request.fail(new RequestFailure.TimedOut(requiredCount, receivedCount, request.describeShortfall(cause)));
     }

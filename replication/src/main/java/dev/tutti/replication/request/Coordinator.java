@@ -40,6 +40,7 @@ public final class Coordinator {
     final AttemptTable attempts;
     final PeerProber prober;
     final WriteReadiness writeReadiness;
+    final FullDiskMonitor fullDisks;
     final StampClock stampClock;
     final HedgePolicy hedgePolicy;
     final long timeoutNanos;
@@ -76,6 +77,7 @@ public final class Coordinator {
                 (command, consistency, callback) -> startRead(command, null, consistency, callback));
         prober = new PeerProber(shard, peers, suspicions, timeoutNanos);
         writeReadiness = new WriteReadiness(shard, timeoutNanos);
+        fullDisks = new FullDiskMonitor(shard, timeoutNanos);
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
         listings = new AdmissionQueue<>(

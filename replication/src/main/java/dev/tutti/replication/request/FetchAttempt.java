@@ -124,9 +124,9 @@ final class FetchAttempt extends ReadAttempt {
     void abandon() {
         RequestFailure.Failed failure = describeFailure();
         if (getRefusal() == ReplicaStatus.NOT_READY) {
-            int requiredCount = route.getRequiredCount(read.consistency);
-            int readyCount = Math.min(route.getCount(aliveMask & ~failedMask), requiredCount - 1);
-            read.fail(new RequestFailure.Unavailable(requiredCount, readyCount, failure.message()));
+            Route.Tally tally = route.countReplicas(read.consistency, aliveMask & ~failedMask);
+            int readyCount = Math.min(tally.count(), tally.requiredCount() - 1);
+            read.fail(new RequestFailure.Unavailable(tally.requiredCount(), readyCount, failure.message()));
             return;
         }
         // The Java driver shows the message of an Invalid error, but replaces that of a ReadFailure with its own.

@@ -70,8 +70,9 @@ abstract class Request<T> {
         Route route = coordinator.routes.getRoute(table.keyspaceId(), range);
         int aliveMask = getAliveMask(route);
         if (!route.isSatisfied(consistency, aliveMask)) {
-            int requiredCount = route.getRequiredCount(consistency);
-            int aliveCount = route.getCount(aliveMask);
+            Route.Tally tally = route.countReplicas(consistency, aliveMask);
+            int requiredCount = tally.requiredCount();
+            int aliveCount = tally.count();
             return new RequestFailure.Unavailable(
                     requiredCount,
                     aliveCount,

@@ -11,6 +11,9 @@ import dev.tutti.replication.replica.Fence;
 final class Route {
     static final int NO_SLOT = -1;
 
+    /** The counts that an error reports. */
+    record Tally(int requiredCount, int count) {}
+
     final int keyspaceId;
     final Fence fence;
     final Peer[] peers;
@@ -54,9 +57,10 @@ final class Route {
         targetMask = target;
         localSlot = local;
         // As in Cassandra, a cluster with fewer nodes than the replication factor does not get smaller quorums.
-        int minFactor = isMoving ? 0 : keyspace.replication().factor();
-        currentFactor = Math.max(minFactor, replicas.current().length);
-        targetFactor = Math.max(minFactor, replicas.target().length);
+        // Only the current replicas of a moving range may be fewer, since the move may be what raises their count.
+        int factor = keyspace.replication().factor();
+        currentFactor = Math.max(isMoving ? 0 : factor, replicas.current().length);
+        targetFactor = Math.max(factor, replicas.target().length);
     }
 
     int getAllMask() {
@@ -86,8 +90,15 @@ final class Route {
         return consistency.getRequiredCount(currentFactor);
     }
 
+    /** Counts mask among the current replicas, or among the target ones if it satisfies the former. */
+    Tally countReplicas(ConsistencyLevel consistency, int mask) {
+        return getCount(mask) < getRequiredCount(consistency)
+                ? new Tally(getRequiredCount(consistency), getCount(mask))
+                : new Tally(consistency.getRequiredCount(targetFactor), Integer.bitCount(mask & targetMask));
+    }
+
     /** Returns how many of the replicas in mask count toward {@link #getRequiredCount}. */
-    int getCount(int mask) {
+    private int getCount(int mask) {
         return Integer.bitCount(mask & currentMask);
     }
 }

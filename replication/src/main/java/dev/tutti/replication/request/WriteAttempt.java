@@ -80,8 +80,8 @@ final class WriteAttempt extends Attempt {
         if (status == ReplicaStatus.NOT_READY) {
             coordinator.writeReadiness.recordRefusal(route, slot, write.range, startNanos);
         }
-        if (status == ReplicaStatus.DISK_FULL) {
-            route.peers[slot].recordFullDisk(coordinator.shard.getMonotonicNanos());
+        if (status == ReplicaStatus.DISK_FULL && slot != route.localSlot) {
+            coordinator.fullDisks.recordFullDisk(route.peers[slot]);
         }
         unreachableMask |= status == ReplicaStatus.UNREACHABLE ? 1 << slot : 0;
         overloadedMask |= status == ReplicaStatus.OVERLOADED ? 1 << slot : 0;

@@ -75,10 +75,10 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
 
     /** Starts over once a peer has said whether it is rebuilding, or returns the refusal if all have just said so. */
     private @Nullable RequestFailure awaitReadiness(Route route, int aliveMask, int unreadyMask, long nowNanos) {
-        int requiredCount = route.getRequiredCount(consistency);
+        Route.Tally tally = route.countReplicas(consistency, aliveMask & ~unreadyMask);
         var refusal = new RequestFailure.Unavailable(
-                requiredCount,
-                Math.min(route.getCount(aliveMask & ~unreadyMask), requiredCount - 1),
+                tally.requiredCount(),
+                tally.count(),
                 "Cannot achieve consistency level " + consistency + ": replica "
                         + route.peers[Integer.numberOfTrailingZeros(unreadyMask)].endpoint.address()
                         + " is rebuilding or unreachable, and too few others are alive; see tutti status");

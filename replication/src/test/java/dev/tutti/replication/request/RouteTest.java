@@ -45,6 +45,28 @@ class RouteTest {
     }
 
     @Test
+    void keepsQuorumSizeWhileRangeMovesToFewerNodesThanReplicationFactor() {
+        Route route = createRoute(5, new int[] {0}, new int[] {0, 1});
+
+        assertThat(route.isSatisfied(QUORUM, route.getAllMask())).isFalse();
+        assertThat(route.isSatisfied(ALL, route.getAllMask())).isFalse();
+        assertThat(route.isSatisfied(ONE, route.getAllMask())).isTrue();
+        assertThat(createRoute(3, new int[] {0}, THREE_NODES).isSatisfied(QUORUM, createMask(0, 1)))
+                .isTrue();
+    }
+
+    @Test
+    void reportsTheCountsOfTheReplicasThatAreTooFew() {
+        for (ConsistencyLevel consistency : ConsistencyLevel.values()) {
+            for (int mask = 0; mask <= moving.getAllMask(); mask++) {
+                Route.Tally tally = moving.countReplicas(consistency, mask);
+
+                assertThat(tally.count() >= tally.requiredCount()).isEqualTo(moving.isSatisfied(consistency, mask));
+            }
+        }
+    }
+
+    @Test
     void requiresConsistencyLevelBeforeAndAfterMove() {
         assertThat(moving.isSatisfied(QUORUM, createMask(0, 1))).isFalse();
         assertThat(moving.isSatisfied(QUORUM, createMask(2, 3))).isFalse();

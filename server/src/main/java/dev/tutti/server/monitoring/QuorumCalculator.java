@@ -85,10 +85,10 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
         var spareCounts = new int[metadata.getRangeCount()];
         for (int range = 0; range < spareCounts.length; range++) {
             ReplicaSet replicas = keyspace.replicaSets().get(range);
-            int minFactor = replicas.isMoving() ? 0 : keyspace.replication().factor();
+            int factor = keyspace.replication().factor();
             spareCounts[range] = Math.min(
-                    countSpareCopies(replicas.current(), minFactor, range, test),
-                    countSpareCopies(replicas.target(), minFactor, range, test));
+                    countSpareCopies(replicas.current(), replicas.isMoving() ? 0 : factor, range, test),
+                    countSpareCopies(replicas.target(), factor, range, test));
         }
         return spareCounts;
     }

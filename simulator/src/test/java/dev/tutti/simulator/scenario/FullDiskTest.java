@@ -27,6 +27,8 @@ class FullDiskTest {
         assertThat(scenario.readAtAll(key)).containsExactly(1);
         assertThat(writeValue(2)).isNotIn(Outcome.ACKNOWLEDGED, Outcome.REFUSED);
         assertThat(writeValue(3)).isEqualTo(Outcome.REFUSED);
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(writeValue(5)).isEqualTo(Outcome.REFUSED);
 
         disks.forEach(SimulatedDisk::clearFaults);
         scenario.simulation.runFor(Duration.ofSeconds(2));
