@@ -8,6 +8,7 @@ import dev.tutti.cluster.admission.ForeignClusterCheck;
 import dev.tutti.cluster.admission.RackCheck;
 import dev.tutti.cluster.admission.Relocator;
 import dev.tutti.cluster.admission.RemovalGuard;
+import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
@@ -15,6 +16,7 @@ import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.gossip.StatusBoard;
 import dev.tutti.cluster.log.AddressBook;
+import dev.tutti.cluster.log.AdoptionWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -22,11 +24,11 @@ import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.MarkerVoter;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
+import dev.tutti.cluster.paxos.AdoptionConfirmer;
 import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.VoteStore;
@@ -57,6 +59,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final ClusterClock clock;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
+    private final AdoptionWaiter adoptions;
+    private final AdoptionConfirmer confirmer;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final Acceptor acceptor;
@@ -90,8 +94,9 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         clockMonitor = new ClockMonitor(loop.getClock(), settings.maxClockOffset());
         clock = new ClusterClock(loop.getClock(), clockMonitor, settings.maxClockOffset());
         fetcher = new EpochFetcher(context);
-        broadcaster = new EpochBroadcaster(context, fetcher, board::isAlive);
         lease = new MetadataLease(context, fetcher);
+        broadcaster = new EpochBroadcaster(context, fetcher, lease, board::isAlive);
+        adoptions = new AdoptionWaiter(context, broadcaster, board::isAlive);
         gossiper = new Gossiper(
                 context,
                 fetcher,
@@ -109,6 +114,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 settings.trustsTimedDiskProofs(),
                 board::isAlive);
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
+        confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
@@ -192,6 +198,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         AdmissionService.register(context, proposer);
         Activator.start(context, proposer, board);
         DepartureCompleter.start(context, proposer);
+        confirmer.start();
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
@@ -283,7 +290,17 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 context.loop(),
                 () -> proposeGuarded(change, precondition)
                         .thenCompose(metadata ->
-                                broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata)));
+                                broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata))
+                        .exceptionallyCompose(failure ->
+                                waitIfDuplicate(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure))));
+    }
+
+    /** The loser of a race to create an object goes on to use it, perhaps through any node. */
+    private CompletableFuture<?> waitIfDuplicate(Throwable failure) {
+        return Futures.unwrap(failure) instanceof ChangeFailedException rejection
+                        && rejection.getReason() == ChangeFailedException.Reason.ALREADY_EXISTS
+                ? broadcaster.waitForMembers(getMetadata().getEpoch())
+                : CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<ClusterMetadata> proposeGuarded(
@@ -300,13 +317,27 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<KeyspaceMetadata> keyspaces, long epoch) {
-        return Futures.callOn(context.loop(), () -> broadcaster.waitUntilQuorumsAdopt(keyspaces, epoch));
+    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
+        return Futures.callOn(
+                context.loop(),
+                () -> adoptions.waitUntilQuorumsAdopt(replicaGroups, epoch).thenCompose(this::confirmAdoptions));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
+        return Futures.callOn(
+                context.loop(),
+                () -> adoptions.waitUntilMembersAdopt(replicaGroups, epoch).thenCompose(this::confirmAdoptions));
+    }
+
+    /** Precedes the response, so that a dropped name can be used again even if a node stops right after it. */
+    private CompletableFuture<List<String>> confirmAdoptions(List<String> silentAddresses) {
+        return confirmer.confirmAdoptions().thenApply(_ -> silentAddresses);
     }
 
     @Override
     public CompletableFuture<List<String>> findSilentMembers(long epoch) {
-        return Futures.callOn(context.loop(), () -> broadcaster.findSilentMembers(epoch));
+        return Futures.callOn(context.loop(), () -> adoptions.findSilentMembers(epoch));
     }
 
     @Override

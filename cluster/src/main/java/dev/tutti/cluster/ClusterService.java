@@ -4,7 +4,6 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -58,14 +57,23 @@ public interface ClusterService {
     CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress);
 
     /**
-     * Completes once every quorum of every range of the keyspaces has a replica that holds the epoch durably, with the
-     * addresses of the members that have not confirmed it. Fails with {@link ChangeFailedException}, as OUTCOME_UNKNOWN.
+     * Completes once every majority of each of replicaGroups has a node that holds the epoch durably, or once {@link
+     * #waitUntilMembersAdopt} would succeed, with the addresses of the silent members. Fails with {@link
+     * ChangeFailedException}, as OUTCOME_UNKNOWN.
      */
-    CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<KeyspaceMetadata> keyspaces, long epoch);
+    CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch);
 
     /**
-     * Asks every member that is not declared dead whether it holds the epoch durably. Completes within a few seconds,
-     * with the addresses of those that did not confirm it; that list may be partial, but is empty only if all did.
+     * Completes with an empty list once no member is silent, and every majority of each of replicaGroups with several
+     * nodes has one that holds the epoch durably. Completes with the addresses of the silent members as soon as one is
+     * known to be down, or after 10 probe intervals. Otherwise fails with {@link ChangeFailedException}.
+     */
+    CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch);
+
+    /**
+     * Asks every member that is not declared dead. It is silent unless it answers that it holds the epoch durably, or
+     * refuses statements while it has an older schema or older roles. Completes within a few seconds, with the addresses
+     * of silent members; that list may be partial, but is empty only if there is none.
      */
     CompletableFuture<List<String>> findSilentMembers(long epoch);
 

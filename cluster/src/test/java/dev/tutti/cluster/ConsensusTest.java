@@ -248,15 +248,15 @@ class ConsensusTest {
         TestCluster cluster = TestCluster.start(3);
         ClusterService service = cluster.get(0).getService();
         var metadata = cluster.get(1).propose(createKeyspace("music", 3));
-        var keyspaces = metadata.getKeyspaces();
+        var replicaGroups = metadata.getKeyspaces().getFirst().listReplicaGroups();
         long epoch = metadata.getEpoch();
         cluster.isolate(List.of(cluster.get(0)));
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(keyspaces, epoch)))
+        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(replicaGroups, epoch)))
                 .isInstanceOf(ChangeFailedException.class);
 
         cluster.simulation.getNetwork().heal();
         cluster.get(2).machine.losePower();
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(keyspaces, epoch)))
+        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(replicaGroups, epoch)))
                 .isNull();
     }
 

@@ -11,7 +11,6 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +78,12 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<KeyspaceMetadata> keyspaces, long epoch) {
+    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    @Override
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 

@@ -1,5 +1,10 @@
 package dev.tutti.integration;
 
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
@@ -22,7 +27,8 @@ class StaleSchemaTest {
 
     @Test
     void resumedCoordinatorPlansByTheSchemaThatChangedDuringItsPause() throws Exception {
-        try (TestCluster cluster = TestCluster.start("stale-schema", 3);
+        try (TestCluster cluster = TestCluster.start(
+"stale-schema", 3, Map.of("cql.allow_changes_with_silent_nodes", "true"), false);
                 CqlSession session = cluster.connectWithDefaults()) {
             var current = new Coordinator(session, cluster, 1);
             var paused = new Coordinator(session, cluster, 3);
@@ -60,6 +66,31 @@ class StaleSchemaTest {
                     assertThat(row.isNull(1)).isTrue();
                 });
             }
+        }
+    }
+
+    @Test
+    void truncationIsRefusedByDefaultWhileANodeIsStopped() throws Exception {
+        try (TestCluster cluster = TestCluster.start("silent-member", 3);
+                CqlSession session = cluster.connectWithDefaults()) {
+            var current = new Coordinator(session, cluster, 1);
+            current.execute(
+                    "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+                    "CREATE TABLE k.truncated (key int PRIMARY KEY, value text)",
+                    createInsert("truncated", 1));
+
+            cluster.signalNode(3, "STOP");
+            assertThatThrownBy(() -> session.execute(current.createStatement(ConsistencyLevel.QUORUM, "TRUNCATE k.truncated")))
+                    .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
+            cluster.runCql("DROP TABLE k.truncated").assertFailure("cql.allow_changes_with_silent_nodes");
+            cluster.signalNode(3, "CONT");
+
+            var select = current.createStatement(ConsistencyLevel.QUORUM, "SELECT * FROM k.truncated WHERE key = 1");
+            assertThat(session.execute(select).all()).hasSize(1);
+            TestCluster.awaitCondition("the node answers again")
+                    .ignoreExceptionsInstanceOf(DriverException.class)
+                    .untilAsserted(() -> current.execute("TRUNCATE k.truncated"));
+            assertThat(session.execute(select).all()).isEmpty();
         }
     }
 

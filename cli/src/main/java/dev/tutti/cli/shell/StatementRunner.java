@@ -1,5 +1,8 @@
 package dev.tutti.cli.shell;
 
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
@@ -33,6 +36,12 @@ final class StatementRunner {
             .toList();
     private static final Pattern DESCRIPTION = Pattern.compile("(?i)DESC(RIBE)?\\b");
     private static final Pattern SELECTION = Pattern.compile("(?i)SELECT\\b");
+    private static final Pattern CHANGE = Pattern.compile("(?i)(ALTER|CREATE|DROP|REVOKE|TRUNCATE)\\b");
+
+    /** The driver discards the node's message for these errors. */
+    private static final String SILENT_NODE_ADVICE = ". The change may need a node that does not answer; see tutti status."
+            + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
+
     private static final String HELP =
             """
             End a CQL statement with a semicolon. Tab completes keywords and names. The shell adds:
@@ -78,10 +87,20 @@ final class StatementRunner {
             // The next statement may delete what this one printed.
             CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
-            throw new CommandException(Errors.describeError(e), e);
+            throw new CommandException(Errors.describeError(e) + (needsSilentNode(statement, e) ? SILENT_NODE_ADVICE : ""), e);
         } finally {
             output.flush();
         }
+    }
+
+    private static boolean needsSilentNode(String statement, Throwable failure) {
+        if (failure instanceof AllNodesFailedException failures) {
+            return failures.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(cause -> needsSilentNode(statement, cause));
+        }
+        return CHANGE.matcher(statement).lookingAt()
+                && (failure instanceof UnavailableException || failure instanceof WriteTimeoutException);
     }
 
     private static ConsistencyLevel parseConsistency(String name) {

@@ -4,11 +4,13 @@ import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Schema;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.Topology;
+import dev.tutti.cluster.metadata.Truncation;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +20,8 @@ import java.util.TreeMap;
 
 /** The mutable content of the epoch being built. An editor validates a change before it modifies anything. */
 final class Draft {
+    private static final int MAX_PENDING_CHANGE_COUNT = 1024;
+
     final MetadataSnapshot base;
     final ClusterIdentity identity;
     final long epoch;
@@ -33,6 +37,8 @@ final class Draft {
     final SortedMap<Integer, TableMetadata> tables = new TreeMap<>();
     final List<TypeMetadata> types;
     final SortedMap<String, Role> roles = new TreeMap<>();
+    final List<PendingChange> pendingChanges;
+    final List<Truncation> recentTruncations;
     List<Integer> acceptorIds;
     RangeTable<int[]> targetRing;
     RangeTable<int[]> settledRing;
@@ -53,6 +59,8 @@ final class Draft {
         base.schema().tables().forEach(table -> tables.put(table.id(), table));
         types = new ArrayList<>(base.schema().types());
         base.roles().forEach(role -> roles.put(role.name(), role));
+        pendingChanges = new ArrayList<>(base.schema().pendingChanges());
+        recentTruncations = new ArrayList<>(base.schema().recentTruncations());
         acceptorIds = base.topology().acceptorIds();
         targetRing = base.topology().targetRing();
         settledRing = base.topology().settledRing();
@@ -67,6 +75,31 @@ final class Draft {
         return node.incarnationEpoch() < epoch && Collections.binarySearch(downNodeIds, node.id()) >= 0;
     }
 
+    /** Returns whether all members know the components that hold pendingChanges and recentTruncations. */
+    boolean recordsPendingChanges() {
+        return NodeInfo.findCommonProtocolVersion(base.topology().nodes()) >= Schema.PENDING_CHANGES_VERSION;
+    }
+
+    /** Records that change, which has been validated, voids writes or removes a right. */
+    void addPendingChange(MetadataChange change) {
+        ChangeScope.of(change).paths().forEach(path -> addPendingChange(path, List.of()));
+    }
+
+    void addPendingChange(List<String> path, List<List<Integer>> replicaGroups) {
+        if (!recordsPendingChanges()) {
+            return;
+        }
+        PendingChange added = pendingChanges.stream()
+                .filter(pending -> pending.path().equals(path))
+                .reduce(new PendingChange(path, epoch, replicaGroups), PendingChange::mergeWith);
+        pendingChanges.removeIf(pending -> pending.path().equals(path));
+        pendingChanges.add(added);
+        if (pendingChanges.size() > MAX_PENDING_CHANGE_COUNT) {
+            PendingChange oldest = pendingChanges.removeFirst();
+            pendingChanges.set(0, oldest.mergeWith(pendingChanges.getFirst()));
+        }
+    }
+
     MetadataSnapshot toSnapshot() {
         return new MetadataSnapshot(
                 identity,
@@ -78,7 +111,9 @@ final class Draft {
                         List.copyOf(types),
                         nextKeyspaceId,
                         nextTableId,
-                        schemaEpoch),
+                        schemaEpoch,
+                        List.copyOf(pendingChanges),
+                        List.copyOf(recentTruncations)),
                 List.copyOf(roles.values()));
     }
 

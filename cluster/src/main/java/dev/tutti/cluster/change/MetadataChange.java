@@ -26,6 +26,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RoleChange.DropRole.class),
     @JsonSubTypes.Type(RoleChange.GrantRights.class),
     @JsonSubTypes.Type(RoleChange.RevokeRights.class),
+    @JsonSubTypes.Type(ConfirmAdoption.class),
     @JsonSubTypes.Type(RingChange.Join.class),
     @JsonSubTypes.Type(RingChange.Activate.class),
     @JsonSubTypes.Type(RingChange.Replace.class),
@@ -37,4 +38,4 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.ReportFilled.class),
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })
-public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange {}
+public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange, ConfirmAdoption {}

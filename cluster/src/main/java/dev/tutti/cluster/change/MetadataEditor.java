@@ -30,7 +30,7 @@ public final class MetadataEditor {
                 identity,
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
-                new Schema(List.of(), List.of(), List.of(), 1, 1, 0),
+                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of()),
                 List.of());
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
     }
@@ -44,6 +44,17 @@ public final class MetadataEditor {
         Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
         draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, draft.acceptorIds);
         return new ClusterMetadata(draft.toSnapshot());
+    }
+
+    /** Returns the schema and roles that change would give, or base if it would be rejected. Placement is not derived. */
+    public static ClusterMetadata previewChange(ClusterMetadata base, MetadataChange change) {
+        var editor = new MetadataEditor(base, base.getEpoch() + 1, 0, 0, List.of());
+        try {
+            editor.applyChange(change);
+        } catch (ChangeFailedException _) {
+            return base;
+        }
+        return new ClusterMetadata(editor.draft.toSnapshot());
     }
 
     /** Returns the next epoch after one change, with every node alive. */
@@ -75,6 +86,11 @@ public final class MetadataEditor {
             case SchemaChange schemaChange -> new SchemaEditor(draft).apply(schemaChange);
             case RoleChange roleChange -> new RoleEditor(draft).apply(roleChange);
             case RingChange ringChange -> new MembershipEditor(draft).apply(ringChange);
+            case ConfirmAdoption(long epoch) ->
+                Draft.require(
+                        draft.pendingChanges.removeIf(pending -> pending.epoch() <= epoch),
+                        ChangeFailedException.Reason.NOT_FOUND,
+                        "no change up to epoch=" + epoch + " is pending");
         }
     }
 }

@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A change of roles or their rights. */
 public sealed interface RoleChange extends MetadataChange {
+    String role();
+
     record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
 
     /** Creates a role and its grants in one epoch. It needs protocol version 4. */
-    record CreateRoleWithRights(CreateRole creation, List<Role.Grant> grants) implements RoleChange {}
+    record CreateRoleWithRights(CreateRole creation, List<Role.Grant> grants) implements RoleChange {
+        @Override
+        public String role() {
+            return creation.role();
+        }
+    }
 
     /**
      * Null leaves a field as it is.

@@ -6,10 +6,12 @@ import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
 import static dev.tutti.cluster.change.Draft.require;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies role changes to a draft. */
 final class RoleEditor {
@@ -22,6 +24,23 @@ final class RoleEditor {
     }
 
     void apply(RoleChange change) {
+        Role previous = draft.roles.get(change.role());
+        editRole(change);
+        if (previous != null && hasLostRight(previous, draft.roles.get(change.role()))) {
+            draft.addPendingChange(change);
+        }
+    }
+
+    /** The use of a password counts as a right. */
+    private static boolean hasLostRight(Role previous, @Nullable Role current) {
+        Credentials credentials = Credentials.of(previous);
+        return current == null
+                || (previous.isSuperuser() && !current.isSuperuser())
+                || !current.grants().containsAll(previous.grants())
+                || (credentials.findLoginHash() != null && !credentials.equals(Credentials.of(current)));
+    }
+
+    private void editRole(RoleChange change) {
         switch (change) {
             case RoleChange.CreateRole(var name, var passwordHash, var isSuperuser) -> {
                 require(!draft.roles.containsKey(name), ALREADY_EXISTS, "role " + name + " already exists");

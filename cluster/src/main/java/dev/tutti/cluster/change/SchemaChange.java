@@ -77,8 +77,17 @@ public sealed interface SchemaChange extends MetadataChange
     record InheritDeletions(String keyspace, String table, long timestampFloorMicros, List<ColumnDrop> columnDrops)
             implements SchemaChange {}
 
-    /** Gives the table a new id. It is complete after {@code ClusterService.waitUntilQuorumsAdopt}. */
-    record TruncateTable(String keyspace, String table) implements SchemaChange {}
+    /**
+     * Gives the table a new id.
+     *
+     * @param clientTimestamp unless null, identifies the request: a repeat is rejected as OUTCOME_UNKNOWN
+     */
+    record TruncateTable(
+            String keyspace, String table, @Nullable Long clientTimestamp) implements SchemaChange {
+        public TruncateTable(String keyspace, String table) {
+            this(keyspace, table, null);
+        }
+    }
 
     record DropTable(String keyspace, String table) implements SchemaChange {}
 }

@@ -17,6 +17,7 @@ import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.metadata.Truncation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,8 @@ final class SchemaEditor {
     private static final int MAX_KEYSPACE_COUNT = 64;
     private static final int MAX_TABLE_COUNT = 1024;
     private static final int MAX_COLUMN_COUNT = 1024;
+    private static final int MAX_RECENT_TRUNCATION_COUNT = 256;
+    private static final long RECENT_TRUNCATION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
     private final Draft draft;
 
@@ -40,18 +43,19 @@ final class SchemaEditor {
         switch (change) {
             case SchemaChange.CreateKeyspace(var name, var replication) -> createKeyspace(name, replication);
             case SchemaChange.AlterKeyspace alteration -> alterKeyspace(alteration);
-            case SchemaChange.DropKeyspace(var name) -> dropKeyspace(requireKeyspace(draft, name));
+            case SchemaChange.DropKeyspace drop -> dropKeyspace(drop);
             case TypeChange typeChange -> TypeEditor.apply(draft, typeChange);
             case SchemaChange.CreateTable creation -> createTable(creation);
             case SchemaChange.AddColumns(var keyspace, var table, var columns, var ignoresExisting) ->
                 addColumns(requireTable(keyspace, table), columns, ignoresExisting);
-            case SchemaChange.DropColumns(var keyspace, var table, var columns, var ignoresMissing) ->
-                dropColumns(requireTable(keyspace, table), columns, ignoresMissing);
+            case SchemaChange.DropColumns drop -> dropColumns(drop);
             case SchemaChange.AlterTableOptions alteration -> alterOptions(alteration);
             case SchemaChange.InheritDeletions inheritance -> inheritDeletions(inheritance);
-            case SchemaChange.TruncateTable(var keyspace, var table) -> truncateTable(requireTable(keyspace, table));
-            case SchemaChange.DropTable(var keyspace, var table) ->
+            case SchemaChange.TruncateTable truncation -> truncateTable(truncation);
+            case SchemaChange.DropTable(var keyspace, var table) -> {
                 draft.tables.remove(requireTable(keyspace, table).id());
+                draft.addPendingChange(change);
+            }
         }
         draft.schemaEpoch = draft.epoch;
     }
@@ -83,7 +87,9 @@ final class SchemaEditor {
         draft.keyspaces.put(keyspace.id(), keyspace);
     }
 
-    private void dropKeyspace(KeyspaceMetadata keyspace) {
+    private void dropKeyspace(SchemaChange.DropKeyspace drop) {
+        KeyspaceMetadata keyspace = requireKeyspace(draft, drop.keyspace());
+        draft.addPendingChange(ChangeScope.of(drop).paths().getFirst(), keyspace.listReplicaGroups());
         draft.keyspaces.remove(keyspace.id());
         draft.tables.values().removeIf(table -> table.keyspaceId() == keyspace.id());
         draft.types.removeIf(type -> type.keyspaceId() == keyspace.id());
@@ -111,7 +117,12 @@ final class SchemaEditor {
         putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), creation.options());
     }
 
-    private void truncateTable(TableMetadata table) {
+    private void truncateTable(SchemaChange.TruncateTable truncation) {
+        TableMetadata table = requireTable(truncation.keyspace(), truncation.table());
+        if (truncation.clientTimestamp() != null && draft.recordsPendingChanges()) {
+            recordTruncation(table, truncation.clientTimestamp());
+        }
+        draft.addPendingChange(truncation);
         putEmptyTable(
                 table.uuid(),
                 table.keyspaceId(),
@@ -121,6 +132,24 @@ final class SchemaEditor {
                 table.columnDrops(),
                 table.options());
         draft.tables.remove(table.id());
+    }
+
+    /** A driver may repeat a request whose connection broke, which would delete the rows written since the first. */
+    private void recordTruncation(TableMetadata table, long clientTimestamp) {
+        List<Truncation> recent = draft.recentTruncations.stream()
+                .filter(earlier -> draft.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
+                .toList();
+        require(
+                recent.stream()
+                        .noneMatch(earlier -> earlier.tableUuid().equals(table.uuid())
+                                && earlier.clientTimestamp() == clientTimestamp),
+                ChangeFailedException.Reason.OUTCOME_UNKNOWN,
+                "a request with the same client timestamp " + clientTimestamp + " has truncated table " + table.name()
+                        + ", so this one was not applied again");
+        draft.recentTruncations.clear();
+        draft.recentTruncations.addAll(
+                recent.subList(Math.max(0, recent.size() + 1 - MAX_RECENT_TRUNCATION_COUNT), recent.size()));
+        draft.recentTruncations.add(new Truncation(table.uuid(), clientTimestamp, draft.wallMicros));
     }
 
     private void putEmptyTable(
@@ -167,12 +196,16 @@ final class SchemaEditor {
         columns.add(new ColumnMetadata(id, name, kind, position, definition.type(), definition.isDescending()));
     }
 
-    private void dropColumns(TableMetadata table, List<String> names, boolean ignoresMissing) {
+    private void dropColumns(SchemaChange.DropColumns change) {
+        TableMetadata table = requireTable(change.keyspace(), change.table());
         var droppedIds = new TreeSet<>(table.droppedColumnIds());
         var drops = new ArrayList<>(table.columnDrops());
-        for (String name : names) {
+        for (String name : change.columns()) {
             ColumnMetadata column = table.getColumn(name);
-            require(column != null || ignoresMissing, INVALID, "table " + table.name() + " has no column " + name);
+            require(
+                    column != null || change.ignoresMissing(),
+                    INVALID,
+                    "table " + table.name() + " has no column " + name);
             if (column != null) {
                 require(!column.kind().isPrimaryKey(), INVALID, "cannot drop primary key column " + name);
                 droppedIds.add(column.id());
@@ -189,6 +222,10 @@ final class SchemaEditor {
                 .filter(column -> !droppedIds.contains(column.id()))
                 .toList();
         updateTable(table, columns, List.copyOf(droppedIds), List.copyOf(drops), table.options());
+        change.columns().stream()
+                .filter(name -> table.getColumn(name) != null)
+                .forEach(name -> draft.addPendingChange(
+                        ChangeScope.createColumnPath(change.keyspace(), change.table(), name), List.of()));
     }
 
     private void alterOptions(SchemaChange.AlterTableOptions alteration) {
@@ -200,6 +237,9 @@ final class SchemaEditor {
                 requireNonNullElse(alteration.comment(), table.options().comment()),
                 requireNonNullElse(alteration.isInImportMode(), table.options().isInImportMode()));
         updateTable(table, table.columns(), table.droppedColumnIds(), table.columnDrops(), options);
+        if (options.defaultTtlSeconds() != table.options().defaultTtlSeconds()) {
+            draft.addPendingChange(alteration);
+        }
     }
 
     private void inheritDeletions(SchemaChange.InheritDeletions inheritance) {

@@ -118,6 +118,7 @@ final class TypeEditor {
                 Stream.concat(type.fields().stream(), Stream.of(added)).toList(),
                 type.namingEpoch());
         outdateTables(containerNames);
+        draft.addPendingChange(addition);
     }
 
     private void renameFields(TypeChange.RenameFields change) {
@@ -143,6 +144,7 @@ final class TypeEditor {
                 ? new TypeMetadata(keyspaceId, name, other.fields(), draft.epoch, draft.epoch)
                 : other);
         outdateTables(containerNames);
+        draft.addPendingChange(change);
     }
 
     private void dropType(String name) {

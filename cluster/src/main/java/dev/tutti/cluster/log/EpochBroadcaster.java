@@ -1,16 +1,10 @@
 package dev.tutti.cluster.log;
 
-import static java.util.Objects.requireNonNullElse;
-
-import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,20 +29,26 @@ public final class EpochBroadcaster {
     private static final double SUBTREE_TIMEOUT_SHARE = 0.7;
 
     /** After this long, the origin bypasses the tree, in which a silent node holds up its subtree. */
-    private static final double BYPASS_DELAY_INTERVALS = 0.5;
+    static final double BYPASS_DELAY_INTERVALS = 0.5;
 
-    private static final double QUORUM_TIMEOUT_INTERVALS = 10;
-    private static final double QUORUM_POLL_INTERVALS = 0.1;
+    private static final double REFUSAL_POLL_INTERVALS = 0.1;
 
-    record Announcement(UUID clusterId, long epoch, List<Integer> subtreeIds, long timeoutNanos)
+    /** @param acceptsRefusal whether the node may answer with isRefusing. Requires that subtreeIds is empty. */
+    record Announcement(UUID clusterId, long epoch, List<Integer> subtreeIds, long timeoutNanos, boolean acceptsRefusal)
             implements MemberContext.Request {}
 
-    record Adoption(List<Integer> nodeIds) {}
+    /**
+     * @param nodeIds the nodes that hold the epoch durably
+     * @param isRefusing the node does not, but refuses statements while its schema or roles are older
+     */
+    record Adoption(List<Integer> nodeIds, boolean isRefusing) {}
 
     private static final RpcMethod<Announcement, Adoption> ANNOUNCE =
             new RpcMethod<>("metadata.announce", Announcement.class, Adoption.class);
 
     private final MemberContext context;
+    private final EpochFetcher fetcher;
+    private final MetadataLease lease;
     private final IntPredicate isAlive;
 
     /** The highest epoch that each member has confirmed to this node. */
@@ -58,24 +58,47 @@ public final class EpochBroadcaster {
     private CompletableFuture<?> latestBroadcast = CompletableFuture.completedFuture(null);
     private long latestBroadcastEpoch;
 
-    public EpochBroadcaster(MemberContext context, EpochFetcher fetcher, IntPredicate isAlive) {
+    public EpochBroadcaster(MemberContext context, EpochFetcher fetcher, MetadataLease lease, IntPredicate isAlive) {
         this.context = context;
+        this.fetcher = fetcher;
+        this.lease = lease;
         this.isAlive = isAlive;
-        context.register(ANNOUNCE, (sender, request) -> {
-            long deadlineNanos = context.getNowNanos() + request.timeoutNanos();
-            return fetcher.fetchEpoch(request.epoch(), sender.address())
-                    .thenCompose(_ -> announceToGroups(request.epoch(), request.subtreeIds(), deadlineNanos))
-                    .thenApply(nodeIds -> new Adoption(Stream.concat(Stream.of(context.localNodeId()), nodeIds.stream())
-                            .toList()));
+        context.register(ANNOUNCE, (sender, request) -> handleAnnouncement(sender.address(), request));
+    }
+
+    private CompletableFuture<Adoption> handleAnnouncement(String senderAddress, Announcement request) {
+        long deadlineNanos = context.getNowNanos() + request.timeoutNanos();
+        CompletableFuture<Adoption> answer = fetcher.fetchEpoch(request.epoch(), senderAddress)
+                .thenCompose(_ -> announceToGroups(request.epoch(), request.subtreeIds(), deadlineNanos))
+                .thenApply(nodeIds -> new Adoption(
+                        Stream.concat(Stream.of(context.localNodeId()), nodeIds.stream())
+                                .toList(),
+                        false));
+        if (request.acceptsRefusal()) {
+            answerOnceRefusing(request.epoch(), answer);
+        }
+        return answer;
+    }
+
+    /** An expired lease is renewed only once the schema and roles of the head are published. */
+    private void answerOnceRefusing(long epoch, CompletableFuture<Adoption> answer) {
+        if (answer.isDone()) {
+            return;
+        }
+        context.loop().schedule(context.toNanos(REFUSAL_POLL_INTERVALS), () -> {
+            ClusterMetadata head = context.log().getHead();
+            if (head.getEpoch() >= epoch
+                    && (!lease.isValid(context.getNowNanos()) || head.hasSameSchemaAndRoles(context.getMetadata()))) {
+                answer.complete(new Adoption(List.of(), true));
+            }
+            answerOnceRefusing(epoch, answer);
         });
     }
 
     /** Announces an epoch that this node holds. Completes once every live member has confirmed or failed. */
     public CompletableFuture<?> broadcast(long epoch) {
         adoptedEpochs.keySet().removeIf(context.getMetadata()::isNodeRemoved);
-        List<Integer> nodeIds =
-                context.getMetadata().getNodes().stream().map(NodeInfo::id).toList();
-        var broadcast = announceToGroups(epoch, nodeIds, computeDeadlineNanos());
+        var broadcast = announceToAll(epoch);
         context.loop().schedule(context.toNanos(BYPASS_DELAY_INTERVALS), () -> {
             if (!broadcast.isDone()) {
                 announceDirectly(epoch);
@@ -94,61 +117,28 @@ public final class EpochBroadcaster {
                 : CompletableFuture.anyOf(broadcast, context.loop().delay(context.toNanos(MEMBER_WAIT_INTERVALS)));
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#waitUntilQuorumsAdopt}. */
-    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<KeyspaceMetadata> keyspaces, long epoch) {
-        long deadlineNanos = context.getNowNanos() + context.toNanos(QUORUM_TIMEOUT_INTERVALS);
-        return Futures.repeatWhile(context.loop(), () -> {
-                    if (keyspaces.stream().allMatch(keyspace -> intersectsEveryQuorum(keyspace, epoch))) {
-                        return CompletableFuture.completedFuture(false);
-                    }
-                    if (context.getNowNanos() - deadlineNanos >= 0) {
-                        throw new ChangeFailedException(
-                                ChangeFailedException.Reason.OUTCOME_UNKNOWN,
-                                "epoch=" + epoch + " is decided, but has not reached enough of every range's replicas");
-                    }
-                    announceDirectly(epoch);
-                    return context.loop()
-                            .delay(context.toNanos(QUORUM_POLL_INTERVALS))
-                            .thenApply(_ -> true);
-                })
-                .thenApply(_ -> streamSilentNodes(epoch).map(NodeInfo::address).toList());
+    /** Completes with the members that have confirmed the epoch in answer to this call. Never fails. */
+    CompletableFuture<List<Integer>> announceToAll(long epoch) {
+        List<Integer> nodeIds =
+                context.getMetadata().getNodes().stream().map(NodeInfo::id).toList();
+        return announceToGroups(epoch, nodeIds, computeDeadlineNanos());
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#findSilentMembers}. */
-    public CompletableFuture<List<String>> findSilentMembers(long epoch) {
-        List<NodeInfo> members = context.getMetadata().getNodes().stream()
-                .filter(node -> node.state() != NodeState.REMOVING)
-                .toList();
-        List<String> downAddresses = listAddresses(members, nodeId -> !isAlive.test(nodeId));
-        if (!downAddresses.isEmpty()) {
-            return CompletableFuture.completedFuture(downAddresses);
+    /** Completes with whether the member has answered that it plans no statement by a schema or roles before epoch. */
+    CompletableFuture<Boolean> askMember(int nodeId, long epoch, long deadlineNanos) {
+        if (!isAlive.test(nodeId)) {
+            return CompletableFuture.completedFuture(false);
         }
-        return announceToGroups(epoch, members.stream().map(NodeInfo::id).toList(), computeDeadlineNanos())
-                .thenApply(Set::copyOf)
-                .thenApply(confirmedIds -> listAddresses(members, nodeId -> !confirmedIds.contains(nodeId)));
+        long timeoutNanos = Math.max(1, deadlineNanos - context.getNowNanos());
+        var request = new Announcement(context.getClusterId(), epoch, List.of(), timeoutNanos, true);
+        return sendAnnouncement(nodeId, request, timeoutNanos)
+                .thenApply(
+                        adoption -> adoption.isRefusing() || adoption.nodeIds().contains(nodeId))
+                .exceptionally(_ -> false);
     }
 
-    private static List<String> listAddresses(List<NodeInfo> nodes, IntPredicate idFilter) {
-        return nodes.stream()
-                .filter(node -> idFilter.test(node.id()))
-                .map(NodeInfo::address)
-                .toList();
-    }
-
-    /** A keyspace that has been dropped keeps the replicas that the caller knew. */
-    private boolean intersectsEveryQuorum(KeyspaceMetadata keyspace, long epoch) {
-        return requireNonNullElse(context.getMetadata().getKeyspace(keyspace.id()), keyspace)
-                .replicaSets()
-                .streamValues()
-                .flatMap(replicas -> Stream.of(replicas.current(), replicas.target()))
-                .allMatch(nodeIds -> 2
-                                * Arrays.stream(nodeIds)
-                                        .filter(nodeId -> hasAdopted(nodeId, epoch))
-                                        .count()
-                        >= nodeIds.length);
-    }
-
-    private boolean hasAdopted(int nodeId, long epoch) {
+    /** Returns whether the member has confirmed to this node that it holds the epoch durably. */
+    boolean hasAdopted(int nodeId, long epoch) {
         return adoptedEpochs.getOrDefault(nodeId, 0L) >= epoch;
     }
 
@@ -166,7 +156,7 @@ public final class EpochBroadcaster {
         }
     }
 
-    private long computeDeadlineNanos() {
+    long computeDeadlineNanos() {
         return context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS);
     }
 
@@ -193,13 +183,18 @@ public final class EpochBroadcaster {
         }
         List<Integer> subtreeIds = remaining.subList(1, remaining.size());
         var request = new Announcement(
-                context.getClusterId(), epoch, subtreeIds, (long) (timeoutNanos * SUBTREE_TIMEOUT_SHARE));
-        return context.rpc()
-                .call(context.getControlEndpoint(metadata, remaining.getFirst()), ANNOUNCE, request, timeoutNanos)
-                .thenApply(adoption -> {
-                    adoption.nodeIds().forEach(nodeId -> adoptedEpochs.merge(nodeId, epoch, Math::max));
-                    return adoption.nodeIds();
-                })
+                context.getClusterId(), epoch, subtreeIds, (long) (timeoutNanos * SUBTREE_TIMEOUT_SHARE), false);
+        return sendAnnouncement(remaining.getFirst(), request, timeoutNanos)
+                .thenApply(Adoption::nodeIds)
                 .exceptionallyCompose(_ -> announceToGroup(epoch, subtreeIds, deadlineNanos));
+    }
+
+    private CompletableFuture<Adoption> sendAnnouncement(int nodeId, Announcement request, long timeoutNanos) {
+        return context.rpc()
+                .call(context.getControlEndpoint(context.getMetadata(), nodeId), ANNOUNCE, request, timeoutNanos)
+                .thenApply(adoption -> {
+                    adoption.nodeIds().forEach(adopterId -> adoptedEpochs.merge(adopterId, request.epoch(), Math::max));
+                    return adoption;
+                });
     }
 }

@@ -15,7 +15,10 @@ public record Credentials(@Nullable String passwordHash, boolean canLogIn) {
     private static final String NO_LOGIN_PREFIX = "!";
 
     public static Credentials of(@Nullable Role role) {
-        String stored = role == null ? null : role.passwordHash();
+        return decode(role == null ? null : role.passwordHash());
+    }
+
+    public static Credentials decode(@Nullable String stored) {
         if (stored == null) {
             return NONE;
         }

@@ -1,5 +1,9 @@
 package dev.tutti.cluster.metadata;
 
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * A keyspace and the replicas of its ranges.
  *
@@ -8,6 +12,16 @@ package dev.tutti.cluster.metadata;
  */
 public record KeyspaceMetadata(
         int id, String name, Replication replication, long creationEpoch, RangeTable<ReplicaSet> replicaSets) {
+
+    /** Returns the distinct sets of node ids within which a request needs its consistency level. */
+    public List<List<Integer>> listReplicaGroups() {
+        return replicaSets
+                .streamValues()
+                .flatMap(replicas -> Stream.of(replicas.current(), replicas.target()))
+                .map(nodeIds -> Arrays.stream(nodeIds).boxed().toList())
+                .distinct()
+                .toList();
+    }
 
     public KeyspaceMetadata withReplication(Replication newReplication) {
         return new KeyspaceMetadata(id, name, newReplication, creationEpoch, replicaSets);

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 
@@ -7,6 +8,7 @@ import java.util.Objects;
  * The keyspaces and tables, each ascending by id, and the user-defined types.
  *
  * @param modificationEpoch the epoch of the last schema statement
+ * @param pendingChanges those of roles too; empty below protocol version 4, like recentTruncations
  */
 public record Schema(
         List<KeyspaceMetadata> keyspaces,
@@ -14,9 +16,16 @@ public record Schema(
         List<TypeMetadata> types,
         int nextKeyspaceId,
         int nextTableId,
-        long modificationEpoch) {
+        long modificationEpoch,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PendingChange> pendingChanges,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Truncation> recentTruncations) {
+    /** The first protocol version at which pendingChanges and recentTruncations are recorded. */
+    public static final int PENDING_CHANGES_VERSION = 4;
+
     public Schema {
         // Metadata from before user-defined types lacks this component.
         types = Objects.requireNonNullElse(types, List.of());
+        pendingChanges = Objects.requireNonNullElse(pendingChanges, List.of());
+        recentTruncations = Objects.requireNonNullElse(recentTruncations, List.of());
     }
 }

@@ -1,45 +1,61 @@
 package dev.tutti.cql.ddl;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds back the response to a change that outdates plans until no QUORUM request can succeed without knowing it, or at
- * consistency level ALL until no request can.
+ * Holds back the response to a change until it is in force. A change that voids writes or removes a right is pending
+ * until every member has adopted it, and it and every later statement about the same object wait for that. Other
+ * changes that outdate plans wait until no QUORUM request can succeed without knowing them.
  */
 final class Adoptions {
     private static final int MAX_LISTED_ADDRESS_COUNT = 10;
+    private static final String REMEDY =
+            ". Repeat the statement once they are back, or after tutti remove-node if they are lost for good";
 
     private Adoptions() {}
 
     /** Runs continuation on the request's loop unless the change needs a member that is silent. */
     static void checkMembers(Request request, MetadataChange change, Runnable continuation) {
         ClusterMetadata planned = request.getPlannedMetadata();
-        if (!needsAllMembers(request)
-                || selectAffectedKeyspaces(change, planned, planned).isEmpty()) {
+        boolean isPending = !ChangeScope.of(change)
+                .findPendingChanges(planned, MetadataEditor.previewChange(planned, change))
+                .isEmpty();
+        boolean isRequested = isAtAll(request)
+                && (isPending || !selectAffectedKeyspaces(change, planned).isEmpty());
+        // A revocation is decided even so, since it then holds on the other members.
+        boolean isRequired = isPending && !(change instanceof RoleChange) && !allowsSilentNodes(request);
+        if (!isRequested && !isRequired) {
             continuation.run();
             return;
         }
         request.continueAfter(request.getShard().getCluster().findSilentMembers(planned.getEpoch()), silent -> {
             if (!silent.isEmpty()) {
-                int memberCount = planned.getNodes().size();
-                String message = "Nothing was changed: at consistency level ALL the statement needs every node, but "
-                        + describeNodes(silent) + " did not answer";
+                int memberCount = Math.max(planned.getNodes().size(), silent.size());
+                String message = "Nothing was changed: " + (isRequired ? "" : "at consistency level ALL ")
+                        + "the statement needs every node, but " + describeNodes(silent) + " did not answer" + REMEDY
+                        + (isRequired
+                                ? ". cql.allow_changes_with_silent_nodes=true permits it, but a node that is only cut"
+                                        + " off then acknowledges writes below QUORUM that are lost"
+                                : "");
                 throw Failures.toReadError(
                         request, new RequestFailure.Unavailable(memberCount, memberCount - silent.size(), message));
             }
@@ -47,39 +63,61 @@ final class Adoptions {
         });
     }
 
-    private static boolean needsAllMembers(Request request) {
+    private static boolean isAtAll(Request request) {
         return QueryOptions.CONSISTENCY_NAMES
                 .get(request.getOptions().consistencyCode())
                 .equals("ALL");
     }
 
-    /** Runs continuation on the request's loop once the decided change is in force; otherwise answers the request. */
+    private static boolean allowsSilentNodes(Request request) {
+        return request.getShard().getSettings().allowChangesWithSilentNodes();
+    }
+
+    /**
+     * Runs continuation on the request's loop once the outcome of change is in force; otherwise answers the request.
+     *
+     * @param latest contains the change, or is at least the epoch against which it was rejected
+     */
     static void waitUntilInForce(
-            Request request, MetadataChange change, ClusterMetadata decided, Runnable continuation) {
-        List<KeyspaceMetadata> keyspaces = selectAffectedKeyspaces(change, request.getPlannedMetadata(), decided);
-        if (keyspaces.isEmpty()) {
+            Request request, MetadataChange change, ClusterMetadata latest, boolean isApplied, Runnable continuation) {
+        ChangeScope scope = ChangeScope.of(change);
+        List<PendingChange> pendingChanges = scope.findPendingChanges(request.getPlannedMetadata(), latest);
+        List<KeyspaceMetadata> keyspaces = isApplied ? selectAffectedKeyspaces(change, latest) : List.of();
+        boolean isPending = !pendingChanges.isEmpty();
+        if (!isPending && keyspaces.isEmpty()) {
             continuation.run();
             return;
         }
-        boolean isTruncation = change instanceof SchemaChange.TruncateTable;
-        // The only replica of a range is either up, and has the epoch, or answers nobody who can reach this node.
-        List<KeyspaceMetadata> awaitedKeyspaces = keyspaces.stream()
-                .filter(keyspace -> isTruncation || keyspace.replication().factor() > 1)
-                .toList();
+        boolean isRoleChange = change instanceof RoleChange;
+        // A change that voids nothing stays available while the only replica of a range is down.
+        Stream<List<Integer>> replicaGroups = isPending
+                ? Stream.concat(
+                        streamReplicaGroups(
+                                isRoleChange ? latest.getKeyspaces() : findKeyspace(scope.keyspace(), latest)),
+                        pendingChanges.stream().flatMap(pending -> pending.replicaGroups().stream()))
+                : streamReplicaGroups(keyspaces).filter(nodeIds -> nodeIds.size() > 1);
+        // The holder of a revoked right chooses the consistency level, so quorums never suffice for a revocation.
+        boolean needsAllMembers = isAtAll(request) || (isPending && (isRoleChange || !allowsSilentNodes(request)));
+        waitForAdoption(request, replicaGroups.toList(), latest.getEpoch(), needsAllMembers, continuation);
+    }
+
+    private static void waitForAdoption(
+            Request request,
+            List<List<Integer>> replicaGroups,
+            long epoch,
+            boolean needsAllMembers,
+            Runnable continuation) {
         ClusterService cluster = request.getShard().getCluster();
-        var adoption = cluster.waitUntilQuorumsAdopt(awaitedKeyspaces, decided.getEpoch())
-                .thenCompose(silent -> silent.isEmpty() || !needsAllMembers(request)
-                        ? CompletableFuture.completedFuture(silent)
-                        : cluster.findSilentMembers(decided.getEpoch()))
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(createError(
-                        request,
-                        isTruncation,
-                        String.valueOf(Futures.unwrap(failure).getMessage()))));
+        var adoption = (needsAllMembers
+                        ? cluster.waitUntilMembersAdopt(replicaGroups, epoch)
+                        : cluster.waitUntilQuorumsAdopt(replicaGroups, epoch))
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(createTimeout(
+                        request, String.valueOf(Futures.unwrap(failure).getMessage()))));
         request.continueAfter(adoption, silent -> {
             if (!silent.isEmpty()) {
                 String cause = describeNodes(silent) + " did not confirm the change";
-                if (needsAllMembers(request)) {
-                    throw createError(request, isTruncation, cause);
+                if (needsAllMembers) {
+                    throw createTimeout(request, cause + ", which holds on the others" + REMEDY);
                 }
                 request.addWarning(cause + ". A node that runs but is cut off serves levels below QUORUM without it"
                         + " until it reconnects; at consistency level ALL such a change is refused");
@@ -93,31 +131,30 @@ final class Adoptions {
                 + addresses.stream().limit(MAX_LISTED_ADDRESS_COUNT).toList() + ",";
     }
 
-    private static List<KeyspaceMetadata> selectAffectedKeyspaces(
-            MetadataChange change, ClusterMetadata planned, ClusterMetadata decided) {
+    /** Returns the keyspaces whose plans the change outdates. */
+    private static List<KeyspaceMetadata> selectAffectedKeyspaces(MetadataChange change, ClusterMetadata metadata) {
         return switch (change) {
-            case SchemaChange.AddColumns addition -> findKeyspace(addition.keyspace(), decided);
-            case SchemaChange.DropColumns drop -> findKeyspace(drop.keyspace(), decided);
-            case SchemaChange.AlterTableOptions alteration -> findKeyspace(alteration.keyspace(), decided);
-            case SchemaChange.TruncateTable truncation -> findKeyspace(truncation.keyspace(), decided);
-            case SchemaChange.DropTable drop -> findKeyspace(drop.keyspace(), decided);
-            case TypeChange.AddField addition -> findKeyspace(addition.keyspace(), decided);
-            case TypeChange.RenameFields renaming -> findKeyspace(renaming.keyspace(), decided);
-            case SchemaChange.DropKeyspace drop -> findKeyspace(drop.keyspace(), planned);
-            case RoleChange.AlterRole _, RoleChange.DropRole _, RoleChange.RevokeRights _ -> decided.getKeyspaces();
+            case SchemaChange.AddColumns addition -> findKeyspace(addition.keyspace(), metadata);
+            case SchemaChange.DropColumns drop -> findKeyspace(drop.keyspace(), metadata);
+            case SchemaChange.AlterTableOptions alteration -> findKeyspace(alteration.keyspace(), metadata);
+            case TypeChange.AddField addition -> findKeyspace(addition.keyspace(), metadata);
+            case TypeChange.RenameFields renaming -> findKeyspace(renaming.keyspace(), metadata);
+            case RoleChange.AlterRole _, RoleChange.RevokeRights _ -> metadata.getKeyspaces();
             default -> List.of();
         };
     }
 
-    private static List<KeyspaceMetadata> findKeyspace(String name, ClusterMetadata metadata) {
-        return Stream.ofNullable(metadata.getKeyspace(name)).toList();
+    private static List<KeyspaceMetadata> findKeyspace(@Nullable String name, ClusterMetadata metadata) {
+        return Stream.ofNullable(name == null ? null : metadata.getKeyspace(name))
+                .toList();
     }
 
-    private static CqlException createError(Request request, boolean isTruncation, String cause) {
-        return isTruncation
-                ? new CqlException(
-                        ErrorCode.TRUNCATE_ERROR,
-                        "The table is truncated, but some replicas may not know yet: " + cause)
-                : Failures.toWriteError(request, new RequestFailure.TimedOut(1, 0, cause), Failures.WriteType.SIMPLE);
+    private static Stream<List<Integer>> streamReplicaGroups(List<KeyspaceMetadata> keyspaces) {
+        return keyspaces.stream().flatMap(keyspace -> keyspace.listReplicaGroups().stream());
+    }
+
+    /** No driver repeats a statement after this error, whereas the Python driver does after TruncateError. */
+    private static CqlException createTimeout(Request request, String cause) {
+        return Failures.toWriteError(request, new RequestFailure.TimedOut(1, 0, cause), Failures.WriteType.SIMPLE);
     }
 }

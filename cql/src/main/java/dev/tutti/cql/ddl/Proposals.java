@@ -1,5 +1,6 @@
 package dev.tutti.cql.ddl;
 
+import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.MetadataChange;
@@ -11,7 +12,6 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,24 +38,32 @@ final class Proposals {
             MetadataChange change,
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
-        CompletableFuture<Optional<ClusterMetadata>> outcome = request.getShard()
-                .getCluster()
-                .propose(change, createRoleCheck(request))
-                .thenApply(Optional::of)
-                .exceptionallyCompose(failure -> {
-                    if (!(Futures.unwrap(failure) instanceof ChangeFailedException rejection)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return rejection.getReason() == ignoredReason
-                            ? CompletableFuture.completedFuture(Optional.empty())
-                            : CompletableFuture.failedFuture(toError(request, change, rejection));
-                });
-        request.continueAfter(
-                outcome,
-                metadata -> metadata.ifPresentOrElse(
-                        decided ->
-                                Adoptions.waitUntilInForce(request, change, decided, () -> onDecided.accept(decided)),
-                        request::completeWithVoid));
+        ClusterService cluster = request.getShard().getCluster();
+        CompletableFuture<Runnable> nextStep = cluster.propose(change, createRoleCheck(request))
+                .handle((decided, failure) -> failure == null
+                        ? () -> Adoptions.waitUntilInForce(
+                                request, change, decided, true, () -> onDecided.accept(decided))
+                        : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
+        request.continueAfter(nextStep, Runnable::run);
+    }
+
+    /** A rejection such as "does not exist" tells the client that an earlier drop is complete, so it waits too. */
+    private static void handleFailure(
+            Request request, MetadataChange change, @Nullable Reason ignoredReason, Throwable failure) {
+        if (!(failure instanceof ChangeFailedException rejection)) {
+            request.fail(failure);
+        } else if (rejection.getReason() == Reason.UNAVAILABLE || rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
+            request.fail(toError(request, change, rejection));
+        } else {
+            Adoptions.waitUntilInForce(
+                    request,
+                    change,
+                    request.getShard().getCluster().getMetadata(),
+                    false,
+                    rejection.getReason() == ignoredReason
+                            ? request::completeWithVoid
+                            : () -> request.fail(toError(request, change, rejection)));
+        }
     }
 
     /** The statement was authorized by this node's roles, which may be older than those that the change follows. */

@@ -1,5 +1,6 @@
 package dev.tutti.cql.ddl;
 
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
@@ -170,9 +171,11 @@ public final class SchemaStatements {
     public Plan compileTruncate(TruncateContext statement) {
         Table table = compilation.requireTable(statement.tableName());
         compilation.checkModifiable(table.getKeyspaceName());
-        var change = new SchemaChange.TruncateTable(table.getKeyspaceName(), table.getName());
         return request -> {
             request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
+            long timestamp = request.getOptions().timestampMicros();
+            var change = new SchemaChange.TruncateTable(
+                    table.getKeyspaceName(), table.getName(), timestamp == QueryOptions.NO_TIMESTAMP ? null : timestamp);
             Proposals.propose(request, change, null, _ -> request.completeWithVoid());
         };
     }

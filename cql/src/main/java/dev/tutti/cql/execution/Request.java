@@ -56,6 +56,9 @@ public final class Request {
     private @Nullable PlanFence fence;
     private int planCount;
 
+    /** Whether this plan or an earlier one has sent a write, which readers may have seen before its table was dropped. */
+    private boolean mayHaveWritten;
+
     public Request(Session session, int streamId) {
         this(session, streamId, session.getShard().getLoop().getClock().getMonotonicNanos());
     }
@@ -165,6 +168,8 @@ public final class Request {
     private void planAgain() {
         var successor = new Request(session, streamId, startNanos);
         successor.planCount = planCount;
+        successor.mayHaveWritten = mayHaveWritten;
+        successor.options = options;
         successor.warnings = warnings;
         successor.runStartNanos = shard.getLoop().getClock().getMonotonicNanos();
         successor.previousResultMemory = resultMemory;
@@ -260,6 +265,7 @@ public final class Request {
 
     /** Responds to a write that has met its consistency level. */
     public void completeWrite(Failures.WriteType writeType) {
+        mayHaveWritten = true;
         switch (evaluateFence()) {
             case VALID -> completeWithVoid();
             case PLAN_AGAIN -> planAgain();
@@ -310,8 +316,16 @@ public final class Request {
         if (isCompleted) {
             return;
         }
+        boolean isOutcomeUnknown =
+                error.getCode() == ErrorCode.WRITE_TIMEOUT || error.getCode() == ErrorCode.WRITE_FAILURE;
+        mayHaveWritten |= isOutcomeUnknown;
         if (evaluateFence() == Verdict.PLAN_AGAIN) {
             planAgain();
+        } else if (mayHaveWritten && !isOutcomeUnknown) {
+            String cause = "the table was dropped or truncated after the write was sent, and the write was then refused: "
+                    + error.getMessage();
+            respondWithError(Failures.toWriteError(
+                    this, new RequestFailure.Failed(1, 0, 1, cause), Failures.WriteType.SIMPLE));
         } else {
             respondWithError(error);
         }

@@ -1,5 +1,7 @@
 package dev.tutti.cql.execution;
 
+import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -36,15 +38,18 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
                                 == planned.options().defaultTtlSeconds());
     }
 
-    /** A value that was built before a field was added stays right, but one built before a renaming may not. */
+    /** A driver omits the fields that this node did not announce, so an added field outdates a write too. */
     private boolean areTypesValidAt(ClusterMetadata latest) {
         List<TypeMetadata> currentTypes = latest.getTypes(table.getMetadata().keyspaceId());
-        return table.getUsedTypes().stream()
-                .allMatch(planned -> currentTypes.stream()
-                        .anyMatch(current -> current.name().equals(planned.name())
-                                && (right == Right.READ
-                                        ? current.modificationEpoch() == planned.modificationEpoch()
-                                        : current.namingEpoch() == planned.namingEpoch())));
+        return currentTypes.containsAll(right == Right.READ ? table.getUsedTypes() : collectWrittenTypes());
+    }
+
+    private List<TypeMetadata> collectWrittenTypes() {
+        return new TypeGraph(table.getUsedTypes())
+                .collectTypes(table.getMetadata().columns().stream()
+                        .filter(column -> column.kind().isPrimaryKey() || writtenColumnIds.contains(column.id()))
+                        .map(ColumnMetadata::type)
+                        .toList());
     }
 
     /** Returns whether the access has left nothing behind: it is a read, or its table was truncated or dropped. */

@@ -1,5 +1,9 @@
 package dev.tutti.replication.snapshot;
 
+import java.util.stream.Stream;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.PendingChange;
+import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
@@ -55,11 +59,36 @@ public final class RestoreService {
     /** Creates what is missing of the catalog. Changes nothing if one of its tables exists outside this restore. */
     public CompletableFuture<RestoreProgress> beginRestore(RestoreRequest request) {
         return LatestMetadata.fetchLatest(cluster)
-                .thenCompose(metadata -> proposeInOrder(new RestorePlan(request, metadata)
-                        .listChanges().stream()
-                                .map(change -> new Proposal(change, _ -> {}))
-                                .toList()))
+                .thenCompose(metadata -> {
+                    var changes = new RestorePlan(request, metadata).listChanges();
+                    return waitForPendingDrops(changes, metadata)
+                            .thenCompose(_ -> proposeInOrder(changes.stream()
+                                    .map(change -> new Proposal(change, _ -> {}))
+                                    .toList()));
+                })
                 .thenApply(_ -> new RestorePlan(request, cluster.getMetadata()).describeProgress());
+    }
+
+    /** A member that has missed the drop of a name would serve the dropped object in place of the restored one. */
+    private CompletableFuture<Void> waitForPendingDrops(List<? extends MetadataChange> changes, ClusterMetadata metadata) {
+        List<PendingChange> drops = changes.stream()
+                .flatMap(change -> ChangeScope.of(change).findPendingChanges(metadata, metadata).stream())
+                .toList();
+        if (drops.isEmpty()) {
+            return CompletableFuture.completedFuture(null);
+        }
+        List<List<Integer>> replicaGroups = Stream.concat(
+                        drops.stream().map(PendingChange::replicaGroups),
+                        metadata.getKeyspaces().stream().map(KeyspaceMetadata::listReplicaGroups))
+                .flatMap(List::stream)
+                .toList();
+        return cluster.waitUntilMembersAdopt(replicaGroups, metadata.getEpoch()).thenAccept(silent -> {
+            if (!silent.isEmpty()) {
+                throw new SnapshotException("the nodes " + silent + " have not confirmed the drop of "
+                        + String.join(" ", drops.getFirst().path())
+                        + ". Repeat the restore once they are back or after tutti remove-node, or use --rename");
+            }
+        });
     }
 
     public CompletableFuture<ImportProgress> importPart(PartImportRequest request) {

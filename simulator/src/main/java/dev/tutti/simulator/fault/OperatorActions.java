@@ -111,7 +111,7 @@ final class OperatorActions {
             ClusterService service = dataNode.getCluster();
             return service.propose(new SchemaChange.TruncateTable(KEYSPACE, table.name()))
                     .thenCompose(metadata ->
-                            service.waitUntilQuorumsAdopt(List.of(cluster.getKeyspace()), metadata.getEpoch()))
+                            service.waitUntilQuorumsAdopt(cluster.getKeyspace().listReplicaGroups(), metadata.getEpoch()))
                     .thenRun(() -> history.recordTruncationEnd(table.id()));
         });
     }

@@ -16,10 +16,18 @@ public final class FrontEnds {
     public static final String ADMINISTRATOR = "admin";
 
     private final SimulatedCluster cluster;
+    private final CqlSettings settings;
     private final Map<SimulatedNode, CqlService> services = new HashMap<>();
 
     public FrontEnds(SimulatedCluster cluster) {
+        this(cluster, false);
+    }
+
+    public FrontEnds(SimulatedCluster cluster, boolean allowChangesWithSilentNodes) {
         this.cluster = cluster;
+        CqlSettings defaults = CqlSettings.DEFAULTS;
+        settings = new CqlSettings(defaults.clientPort(), defaults.maxRequestBytes(), defaults.maxUnauthenticatedBytes(),
+defaults.maxInFlightRequestsPerShard(), defaults.maxPageBytes(), defaults.statementCacheBytes(), allowChangesWithSilentNodes);
     }
 
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */
@@ -35,7 +43,7 @@ public final class FrontEnds {
     private CqlService createService(SimulatedNode node) {
         node.getProcess().addExitListener(() -> services.remove(node));
         return CqlService.create(
-                CqlSettings.DEFAULTS,
+                settings,
                 node.getDataNode().getCluster(),
                 IntStream.range(0, node.getShardCount())
                         .mapToObj(node.getProcess()::getLoop)

@@ -65,9 +65,13 @@ final class SchemaHistory {
         return versionsByEpoch.lastEntry().getValue();
     }
 
-    /** Records the success of a change that outdates plans, and that was sent when startEpoch was the latest. */
-    void recordChange(long startEpoch, CqlResponse response, long nowNanos) {
-        if (response.warnings().isEmpty() || !hadSingleCopy) {
+    /**
+     * Records the success of a change that outdates plans, and that was sent when startEpoch was the latest.
+     *
+     * @param mayChangeNothing such a statement need not wait for the only replica of a range
+     */
+    void recordChange(long startEpoch, boolean mayChangeNothing, CqlResponse response, long nowNanos) {
+        if (!mayChangeNothing || response.warnings().isEmpty() || !hadSingleCopy) {
             enforcedEpochsByNanos.put(nowNanos, Math.max(getEnforcedEpoch(), startEpoch + 1));
         }
     }

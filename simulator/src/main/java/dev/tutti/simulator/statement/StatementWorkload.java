@@ -56,7 +56,8 @@ public final class StatementWorkload {
     public StatementWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
         random = cluster.getSimulation().createRandom();
-        frontEnds = new FrontEnds(cluster);
+        // The default refuses most changes during faults, which leaves few stale nodes to check.
+        frontEnds = new FrontEnds(cluster, random.nextInt(4) != 0);
     }
 
     public void start() {
@@ -154,7 +155,8 @@ public final class StatementWorkload {
             default -> "DROP ROLE " + ROLE;
         };
         long startEpoch = history.getLatestEpoch();
-        execute(node, ADMINISTRATOR, text, response -> history.recordChange(startEpoch, response, getNowNanos()));
+        boolean mayChangeNothing = text.contains("default_time_to_live") || text.startsWith("REVOKE");
+        execute(node, ADMINISTRATOR, text, response -> history.recordChange(startEpoch, mayChangeNothing, response, getNowNanos()));
     }
 
     private void restoreObjects(SimulatedNode node) {

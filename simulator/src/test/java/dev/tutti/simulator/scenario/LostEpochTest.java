@@ -27,7 +27,7 @@ class LostEpochTest {
     @CsvSource({"2, false", "2, true", "3, false", "3, true"})
     void refusesQuorumWritesToTruncatedTableUntilPartitionHeals(int replicationFactor, boolean isBlockLevel) {
         scenario = new Scenario(1, 3, replicationFactor);
-        frontEnds = new FrontEnds(scenario.cluster);
+        frontEnds = new FrontEnds(scenario.cluster, true);
         SimulatedNode current = scenario.getNode(0);
         SimulatedNode restored = scenario.getNode(1);
         SimulatedNode stale = scenario.getNode(2);
@@ -63,7 +63,7 @@ class LostEpochTest {
     @Test
     void refusesQuorumWritesToDroppedColumnAfterPullingPeerThatKnowsTheDrop() {
         scenario = new Scenario(1, 3, 3);
-        frontEnds = new FrontEnds(scenario.cluster);
+        frontEnds = new FrontEnds(scenario.cluster, true);
         SimulatedNode current = scenario.getNode(0);
         SimulatedNode restored = scenario.getNode(1);
         String creation = "CREATE TABLE music.pairs (key int PRIMARY KEY, value int, other int)";

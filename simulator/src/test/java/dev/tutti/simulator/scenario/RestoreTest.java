@@ -211,6 +211,20 @@ class RestoreTest {
         assertThat(driver.readValues(target, ConsistencyLevel.ONE)).containsExactly(1);
     }
 
+    @Test
+    void createsNoTableWhileAMemberHasMissedTheDropOfItsName() {
+        var driver = new SnapshotDriver(scenario, saver);
+        driver.saveParts();
+        String table = driver.beginRestore().targets().getFirst().table().name();
+        scenario.isolateNode(scenario.getNode(0));
+        scenario.simulation.await(saver.call(node -> node.getCluster().propose(new SchemaChange.DropTable(KEYSPACE, table))));
+
+        assertThatThrownBy(driver::beginRestore).hasMessageContainingAll("have not confirmed the drop of", table);
+        scenario.simulation.getNetwork().heal();
+        scenario.converge();
+        assertThat(driver.beginRestore().targets()).isNotEmpty();
+    }
+
     private CompletableFuture<RestoreProgress> startRestore(Catalog catalog) {
         return saver.call(node -> node.getRestores().beginRestore(new RestoreRequest("1", catalog)));
     }

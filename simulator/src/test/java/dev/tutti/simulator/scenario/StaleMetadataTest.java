@@ -22,7 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Statements through a node that has missed a change of the schema or of a role. */
+/**
+ * Statements through a node that has missed a change of the schema or of a role, as it can with {@code
+ * cql.allow_changes_with_silent_nodes}. {@link SilentMemberTest} covers the default.
+ */
 class StaleMetadataTest {
     private static final String INSERT = "INSERT INTO music.pairs (key, value) VALUES (2, 2)";
     private static final String SELECT = "SELECT value, ttl(value) FROM music.pairs WHERE key = ";
@@ -30,7 +33,7 @@ class StaleMetadataTest {
     private static final Pattern DATA_STATEMENT = Pattern.compile("INSERT|DELETE");
 
     private final Scenario scenario = new Scenario(1, 3, 3);
-    private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);
+    private final FrontEnds frontEnds = new FrontEnds(scenario.cluster, true);
     private final SimulatedNode staleNode = scenario.getNode(2);
     private final CqlClient current = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
     private final CqlClient stale = frontEnds.connect(staleNode, 0, FrontEnds.ADMINISTRATOR);
@@ -92,7 +95,7 @@ class StaleMetadataTest {
     @Test
     void isolatedNodeStopsServingRolesButNotTheAdministrator() {
         isolateStaleNode();
-        administer("DROP ROLE player");
+        dropRoleWithoutStaleNode();
         scenario.simulation.runFor(Duration.ofSeconds(10));
 
         assertThat(execute(staleRole, ONE, INSERT).error()).isEqualTo(ErrorCode.UNAVAILABLE);
@@ -131,7 +134,7 @@ class StaleMetadataTest {
             return false;
         });
 
-        assertThat(execute(current, ALL, "TRUNCATE music.pairs").error()).isEqualTo(ErrorCode.TRUNCATE_ERROR);
+        assertThat(execute(current, ALL, "TRUNCATE music.pairs").error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
     }
 
     @Test
@@ -190,6 +193,42 @@ class StaleMetadataTest {
     }
 
     @Test
+    void quorumWriteThatMayLackAnAddedFieldIsNotAcknowledged() {
+        createTrackTable();
+        changeUnnoticed("ALTER TYPE music.point ADD y int");
+
+        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, line) VALUES (1, {start: {x: 1}})").error())
+                .isEqualTo(ErrorCode.WRITE_FAILURE);
+    }
+
+    @Test
+    void quorumWriteSurvivesAFieldAddedToAnotherColumn() {
+        createTrackTable();
+        changeUnnoticed("ALTER TYPE music.point ADD y int");
+
+        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, value) VALUES (1, 1)").error()).isNull();
+    }
+
+    private void createTrackTable() {
+        administer(
+                "CREATE TYPE music.point (x int)",
+                "CREATE TYPE music.line (start frozen<point>)",
+                "CREATE TABLE music.tracks (key int PRIMARY KEY, line frozen<line>, value int)");
+    }
+
+    @Test
+    void writeThatWasReadIsNotReportedAsRefusedWhenItsTableIsDropped() {
+        staleNode.getProcess().pause();
+        var write = current.execute(ALL, INSERT);
+        scenario.simulation.runFor(Duration.ofMillis(50));
+        assertThat(execute(current, QUORUM, SELECT + 2).values()).containsExactly(2);
+        administer("DROP TABLE music.pairs");
+
+        assertThat(scenario.simulation.await(write).error()).isEqualTo(ErrorCode.WRITE_FAILURE);
+        assertThat(execute(current, QUORUM, INSERT).error()).isEqualTo(ErrorCode.INVALID);
+    }
+
+    @Test
     void staleNodeCannotCreateATableWithADroppedType() {
         administer("CREATE TYPE music.point (x int)");
         changeUnnoticed("DROP TYPE music.point");
@@ -207,14 +246,14 @@ class StaleMetadataTest {
 
     @Test
     void droppedRoleCannotReadAtQuorum() {
-        changeUnnoticed("DROP ROLE player");
+        runUnnoticed(this::dropRoleWithoutStaleNode);
 
         assertThat(execute(staleRole, QUORUM, SELECT + 1).error()).isEqualTo(ErrorCode.UNAUTHORIZED);
     }
 
     @Test
     void droppedRoleCannotChangeTheSchema() {
-        changeUnnoticed("DROP ROLE player");
+        runUnnoticed(this::dropRoleWithoutStaleNode);
 
         assertThat(execute(staleRole, QUORUM, "DROP TABLE music.pairs").message())
                 .contains("role player was changed");
@@ -271,6 +310,11 @@ class StaleMetadataTest {
         scenario.purge();
         assertThat(execute(current, ALL, backdatedInsert).error()).isEqualTo(ErrorCode.INVALID);
         assertThat(execute(current, ALL, SELECT + 2).values()).isEmpty();
+    }
+
+    private void dropRoleWithoutStaleNode() {
+        assertThat(execute(current, QUORUM, "DROP ROLE player").error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        assertThat(scenario.getNode(1).getMetadata().getRole("player")).isNull();
     }
 
     private void changeUnnoticed(String... statements) {

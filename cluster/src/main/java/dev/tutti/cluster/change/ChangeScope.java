@@ -1,0 +1,103 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Credentials;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.PendingChange;
+import dev.tutti.cluster.metadata.Schema;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The objects whose earlier versions no node may serve any more once a change is reported, even as a no-op.
+ *
+ * @param keyspace the keyspace of the objects; null for roles, or if there are no paths
+ * @param paths as in {@link PendingChange}, and therefore part of the stored format
+ * @param mayVoid whether a change of this form can itself void writes or remove a right
+ */
+public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, boolean mayVoid) {
+    private static final ChangeScope EMPTY = new ChangeScope(null, List.of(), false);
+
+    public static ChangeScope of(MetadataChange change) {
+        return switch (change) {
+            case SchemaChange.CreateKeyspace creation -> createInKeyspace(false, creation.keyspace());
+            case SchemaChange.DropKeyspace drop -> createInKeyspace(true, drop.keyspace());
+            case SchemaChange.CreateTable creation ->
+                createInKeyspace(false, creation.keyspace(), "table", creation.table());
+            case SchemaChange.DropTable drop -> createInKeyspace(true, drop.keyspace(), "table", drop.table());
+            case SchemaChange.TruncateTable truncation ->
+                createInKeyspace(true, truncation.keyspace(), "table", truncation.table(), "rows");
+            case SchemaChange.AlterTableOptions alteration
+            when alteration.defaultTtlSeconds() != null ->
+                createInKeyspace(true, alteration.keyspace(), "table", alteration.table(), "ttl");
+            case SchemaChange.AddColumns(var keyspace, var table, var columns, var _) ->
+                createForColumns(false, keyspace, table, columns.stream().map(SchemaChange.ColumnDefinition::name));
+            case SchemaChange.DropColumns(var keyspace, var table, var columns, var _) ->
+                createForColumns(true, keyspace, table, columns.stream());
+            case TypeChange.AddField addition -> createInKeyspace(true, addition.keyspace(), "type", addition.type());
+            case TypeChange.RenameFields renaming ->
+                createInKeyspace(true, renaming.keyspace(), "type", renaming.type());
+            case RoleChange.CreateRole creation -> createForRole(false, "role", creation.role());
+            case RoleChange.CreateRoleWithRights creation -> of(creation.creation());
+            case RoleChange.DropRole drop -> createForRole(true, "role", drop.role());
+            case RoleChange.RevokeRights revocation -> createForRole(true, "role", revocation.role(), "rights");
+            case RoleChange.AlterRole alteration
+            when mayRemoveRight(alteration) -> createForRole(true, "role", alteration.role(), "rights");
+            default -> EMPTY;
+        };
+    }
+
+    private static boolean mayRemoveRight(RoleChange.AlterRole alteration) {
+        if (Boolean.FALSE.equals(alteration.isSuperuser())) {
+            return true;
+        }
+        Credentials credentials = Credentials.decode(alteration.passwordHash());
+        boolean keepsPassword = Objects.equals(
+                credentials.passwordHash(),
+                Credentials.decode(alteration.expectedPasswordHash()).passwordHash());
+        return alteration.passwordHash() != null && !(keepsPassword && credentials.canLogIn());
+    }
+
+    private static ChangeScope createInKeyspace(boolean mayVoid, String keyspace, String... names) {
+        return new ChangeScope(keyspace, List.of(createPath(keyspace, names)), mayVoid);
+    }
+
+    private static ChangeScope createForColumns(boolean mayVoid, String keyspace, String table, Stream<String> names) {
+        return new ChangeScope(
+                keyspace,
+                names.map(name -> createColumnPath(keyspace, table, name)).toList(),
+                mayVoid);
+    }
+
+    private static ChangeScope createForRole(boolean mayVoid, String... path) {
+        return new ChangeScope(null, List.of(List.of(path)), mayVoid);
+    }
+
+    static List<String> createColumnPath(String keyspace, String table, String column) {
+        return createPath(keyspace, "table", table, "column", column);
+    }
+
+    private static List<String> createPath(String keyspace, String... names) {
+        return Stream.concat(Stream.of("keyspace", keyspace), Stream.of(names)).toList();
+    }
+
+    /**
+     * Returns the pending changes of latest that cover one of the paths. A cluster that cannot record them yet is
+     * assumed to have one if mayVoid.
+     *
+     * @param planned the metadata from before the change was proposed
+     */
+    public List<PendingChange> findPendingChanges(ClusterMetadata planned, ClusterMetadata latest) {
+        if (mayVoid && planned.getProtocolVersion() < Schema.PENDING_CHANGES_VERSION) {
+            KeyspaceMetadata known = keyspace == null ? null : planned.getKeyspace(keyspace);
+            List<List<Integer>> groups = (known == null ? planned.getKeyspaces() : List.of(known))
+                    .stream().flatMap(each -> each.listReplicaGroups().stream()).toList();
+            return List.of(new PendingChange(paths.getFirst(), latest.getEpoch(), groups));
+        }
+        return latest.getSnapshot().schema().pendingChanges().stream()
+                .filter(pending -> paths.stream().anyMatch(pending::coversPath))
+                .toList();
+    }
+}

@@ -1,0 +1,162 @@
+package dev.tutti.cluster.log;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.core.runtime.Futures;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+
+/**
+ * Finds the members that may still plan statements by the schema or roles from before an epoch, and waits for them.
+ * Members that are declared dead do not count. Confined to the control loop.
+ */
+public final class AdoptionWaiter {
+    private static final double TIMEOUT_INTERVALS = 10;
+    private static final double POLL_INTERVALS = 0.1;
+
+    private final MemberContext context;
+    private final EpochBroadcaster broadcaster;
+    private final IntPredicate isAlive;
+
+    public AdoptionWaiter(MemberContext context, EpochBroadcaster broadcaster, IntPredicate isAlive) {
+        this.context = context;
+        this.broadcaster = broadcaster;
+        this.isAlive = isAlive;
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#findSilentMembers}. */
+    public CompletableFuture<List<String>> findSilentMembers(long epoch) {
+        List<NodeInfo> downMembers = listMembers(isAlive.negate());
+        if (!downMembers.isEmpty()) {
+            return CompletableFuture.completedFuture(listAddresses(downMembers));
+        }
+        long deadlineNanos = broadcaster.computeDeadlineNanos();
+        var inquiry = new Inquiry(epoch);
+        return CompletableFuture.anyOf(
+                        broadcaster.announceToAll(epoch).thenAccept(inquiry.answeredIds::addAll),
+                        context.loop().delay(context.toNanos(EpochBroadcaster.BYPASS_DELAY_INTERVALS)))
+                .thenCompose(_ -> inquiry.askMembers(listMembers(inquiry::lacksAnswer), deadlineNanos))
+                .thenApply(_ -> listAddresses(listMembers(inquiry::lacksAnswer)));
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#waitUntilMembersAdopt}. */
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
+        return pollMembers(
+                replicaGroups, epoch, silent -> silent.stream().anyMatch(node -> !isAlive.test(node.id())), true);
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#waitUntilQuorumsAdopt}. */
+    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
+        return pollMembers(replicaGroups, epoch, _ -> intersectsEveryQuorum(replicaGroups, epoch), false);
+    }
+
+    /**
+     * Completes with the silent members once mayEnd accepts them, or once there is none and every quorum of several
+     * replicas has a durable copy of epoch. The latter is needed because refusing members that restart together forget
+     * the epoch, whereas a single one coordinates nothing before it has reached a peer.
+     *
+     * @param reportsSilentAtTimeout whether the timeout completes with the silent members, if any, instead of failing
+     */
+    private CompletableFuture<List<String>> pollMembers(
+            List<List<Integer>> replicaGroups,
+            long epoch,
+            Predicate<List<NodeInfo>> mayEnd,
+            boolean reportsSilentAtTimeout) {
+        long deadlineNanos = context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS);
+        List<List<Integer>> sharedGroups =
+                replicaGroups.stream().filter(nodeIds -> nodeIds.size() > 1).toList();
+        var inquiry = new Inquiry(epoch);
+        IntPredicate lacksEpoch = nodeId -> !broadcaster.hasAdopted(nodeId, epoch);
+        IntPredicate isSilent = lacksEpoch.and(inquiry::lacksAnswer);
+        return Futures.repeatWhile(context.loop(), () -> {
+                    List<NodeInfo> silent = listMembers(isSilent);
+                    boolean isLate = context.getNowNanos() - deadlineNanos >= 0;
+                    if (silent.isEmpty()
+                            ? intersectsEveryQuorum(sharedGroups, epoch)
+                            : mayEnd.test(silent) || (isLate && reportsSilentAtTimeout)) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    if (isLate) {
+                        throw new ChangeFailedException(
+                                ChangeFailedException.Reason.OUTCOME_UNKNOWN,
+                                "epoch=" + epoch + " is decided, but has not reached enough of every range's replicas");
+                    }
+                    context.loop()
+                            .requireSuccess(
+                                    inquiry.askMembers(listMembers(lacksEpoch), broadcaster.computeDeadlineNanos()));
+                    return context.loop().delay(context.toNanos(POLL_INTERVALS)).thenApply(_ -> true);
+                })
+                .thenApply(_ -> listAddresses(listMembers(isSilent)));
+    }
+
+    /** A replica that only refuses statements does not count, since it still serves a stale coordinator. */
+    private boolean intersectsEveryQuorum(List<List<Integer>> replicaGroups, long epoch) {
+        return replicaGroups.stream()
+                .allMatch(nodeIds -> 2
+                                * nodeIds.stream()
+                                        .filter(nodeId -> broadcaster.hasAdopted(nodeId, epoch))
+                                        .count()
+                        >= nodeIds.size());
+    }
+
+    /** Returns whether every member has confirmed to this node that it holds the epoch durably. */
+    public boolean isAdoptedByAll(long epoch) {
+        return listMembers(nodeId -> !broadcaster.hasAdopted(nodeId, epoch)).isEmpty();
+    }
+
+    /** Announces the epoch if a live member has not confirmed it. Never fails. */
+    public CompletableFuture<?> collectAdoptions(long epoch) {
+        return listMembers(nodeId -> isAlive.test(nodeId) && !broadcaster.hasAdopted(nodeId, epoch))
+                        .isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : broadcaster.announceToAll(epoch);
+    }
+
+    private List<NodeInfo> listMembers(IntPredicate idFilter) {
+        return context.getMetadata().getNodes().stream()
+                .filter(node -> node.state() != NodeState.REMOVING && idFilter.test(node.id()))
+                .toList();
+    }
+
+    private static List<String> listAddresses(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::address).toList();
+    }
+
+    /** The answers to one caller. They are not shared, because a refusal ends with the member's process. */
+    private final class Inquiry {
+        private final long epoch;
+        private final Set<Integer> askedIds = new HashSet<>();
+        private final Set<Integer> answeredIds = new HashSet<>();
+
+        Inquiry(long epoch) {
+            this.epoch = epoch;
+        }
+
+        boolean lacksAnswer(int nodeId) {
+            return !answeredIds.contains(nodeId);
+        }
+
+        /** Skips the members whose answer is outstanding. Never fails. */
+        CompletableFuture<?> askMembers(List<NodeInfo> members, long deadlineNanos) {
+            return Futures.collect(members.stream()
+                    .map(NodeInfo::id)
+                    .filter(askedIds::add)
+                    .map(nodeId -> broadcaster
+                            .askMember(nodeId, epoch, deadlineNanos)
+                            .thenAccept(isAnswered -> recordResult(nodeId, isAnswered)))
+                    .toList());
+        }
+
+        private void recordResult(int nodeId, boolean isAnswered) {
+            askedIds.remove(nodeId);
+            if (isAnswered) {
+                answeredIds.add(nodeId);
+            }
+        }
+    }
+}
