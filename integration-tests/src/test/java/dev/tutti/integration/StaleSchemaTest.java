@@ -1,20 +1,20 @@
 package dev.tutti.integration;
 
-import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
-import com.datastax.oss.driver.api.core.DriverException;
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -28,7 +28,7 @@ class StaleSchemaTest {
     @Test
     void resumedCoordinatorPlansByTheSchemaThatChangedDuringItsPause() throws Exception {
         try (TestCluster cluster = TestCluster.start(
-"stale-schema", 3, Map.of("cql.allow_changes_with_silent_nodes", "true"), false);
+                        "stale-schema", 3, Map.of("cql.allow_changes_with_silent_nodes", "true"), false);
                 CqlSession session = cluster.connectWithDefaults()) {
             var current = new Coordinator(session, cluster, 1);
             var paused = new Coordinator(session, cluster, 3);
@@ -80,7 +80,8 @@ class StaleSchemaTest {
                     createInsert("truncated", 1));
 
             cluster.signalNode(3, "STOP");
-            assertThatThrownBy(() -> session.execute(current.createStatement(ConsistencyLevel.QUORUM, "TRUNCATE k.truncated")))
+            assertThatThrownBy(() ->
+                            session.execute(current.createStatement(ConsistencyLevel.QUORUM, "TRUNCATE k.truncated")))
                     .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
             cluster.runCql("DROP TABLE k.truncated").assertFailure("cql.allow_changes_with_silent_nodes");
             cluster.signalNode(3, "CONT");

@@ -1,7 +1,5 @@
 package dev.tutti.cli.shell;
 
-import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
-import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
@@ -10,6 +8,8 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.CommandLines;
 import dev.tutti.cli.support.Errors;
@@ -39,8 +39,9 @@ final class StatementRunner {
     private static final Pattern CHANGE = Pattern.compile("(?i)(ALTER|CREATE|DROP|REVOKE|TRUNCATE)\\b");
 
     /** The driver discards the node's message for these errors. */
-    private static final String SILENT_NODE_ADVICE = ". The change may need a node that does not answer; see tutti status."
-            + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
+    private static final String SILENT_NODE_ADVICE =
+            ". The change may need a node that does not answer; see tutti status."
+                    + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
 
     private static final String HELP =
             """
@@ -87,7 +88,8 @@ final class StatementRunner {
             // The next statement may delete what this one printed.
             CommandLines.checkOutput(output);
         } catch (DriverException | IOException e) {
-            throw new CommandException(Errors.describeError(e) + (needsSilentNode(statement, e) ? SILENT_NODE_ADVICE : ""), e);
+            throw new CommandException(
+                    Errors.describeError(e) + (needsSilentNode(statement, e) ? SILENT_NODE_ADVICE : ""), e);
         } finally {
             output.flush();
         }

@@ -1,6 +1,5 @@
 package dev.tutti.cql.ddl;
 
-import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
@@ -28,6 +27,7 @@ import dev.tutti.cql.parser.CqlParser.TruncateContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.SchemaEvent;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TableDefinition;
@@ -175,7 +175,9 @@ public final class SchemaStatements {
             request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
             long timestamp = request.getOptions().timestampMicros();
             var change = new SchemaChange.TruncateTable(
-                    table.getKeyspaceName(), table.getName(), timestamp == QueryOptions.NO_TIMESTAMP ? null : timestamp);
+                    table.getKeyspaceName(),
+                    table.getName(),
+                    timestamp == QueryOptions.NO_TIMESTAMP ? null : timestamp);
             Proposals.propose(request, change, null, _ -> request.completeWithVoid());
         };
     }

@@ -322,10 +322,11 @@ public final class Request {
         if (evaluateFence() == Verdict.PLAN_AGAIN) {
             planAgain();
         } else if (mayHaveWritten && !isOutcomeUnknown) {
-            String cause = "the table was dropped or truncated after the write was sent, and the write was then refused: "
-                    + error.getMessage();
-            respondWithError(Failures.toWriteError(
-                    this, new RequestFailure.Failed(1, 0, 1, cause), Failures.WriteType.SIMPLE));
+            String cause =
+                    "the table was dropped or truncated after the write was sent, and the write was then refused: "
+                            + error.getMessage();
+            respondWithError(
+                    Failures.toWriteError(this, new RequestFailure.Failed(1, 0, 1, cause), Failures.WriteType.SIMPLE));
         } else {
             respondWithError(error);
         }

@@ -1,10 +1,10 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.metadata.ColumnMetadata;
-import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.schema.Table;
 import java.util.Collections;

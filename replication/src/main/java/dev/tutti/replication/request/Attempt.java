@@ -129,10 +129,7 @@ abstract class Attempt implements ReplicaResponder {
         String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + refusal.getDescription();
         Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
         return new RequestFailure.Failed(
-                tally.requiredCount(),
-                tally.count(),
-                Integer.bitCount(failedMask),
-                request.describeShortfall(cause));
+                tally.requiredCount(), tally.count(), Integer.bitCount(failedMask), request.describeShortfall(cause));
     }
 
     final void expire() {

@@ -26,7 +26,10 @@ final class FullDiskMonitor {
         this.shard = shard;
         this.timeoutNanos = timeoutNanos;
         shard.rpc()
-                .register(QUERY, (_, _) -> CompletableFuture.completedFuture(shard.storage().isDiskFull()));
+                .register(
+                        QUERY,
+                        (_, _) -> CompletableFuture.completedFuture(
+                                shard.storage().isDiskFull()));
     }
 
     void recordFullDisk(Peer peer) {

@@ -1,14 +1,13 @@
 package dev.tutti.replication.snapshot;
 
-import java.util.stream.Stream;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
-import dev.tutti.cluster.metadata.PendingChange;
-import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A node's side of a restore. It keeps no state, so any request can be repeated, on any node. Thread-safe.
@@ -70,7 +70,8 @@ public final class RestoreService {
     }
 
     /** A member that has missed the drop of a name would serve the dropped object in place of the restored one. */
-    private CompletableFuture<Void> waitForPendingDrops(List<? extends MetadataChange> changes, ClusterMetadata metadata) {
+    private CompletableFuture<Void> waitForPendingDrops(
+            List<? extends MetadataChange> changes, ClusterMetadata metadata) {
         List<PendingChange> drops = changes.stream()
                 .flatMap(change -> ChangeScope.of(change).findPendingChanges(metadata, metadata).stream())
                 .toList();

@@ -26,8 +26,14 @@ public final class FrontEnds {
     public FrontEnds(SimulatedCluster cluster, boolean allowChangesWithSilentNodes) {
         this.cluster = cluster;
         CqlSettings defaults = CqlSettings.DEFAULTS;
-        settings = new CqlSettings(defaults.clientPort(), defaults.maxRequestBytes(), defaults.maxUnauthenticatedBytes(),
-defaults.maxInFlightRequestsPerShard(), defaults.maxPageBytes(), defaults.statementCacheBytes(), allowChangesWithSilentNodes);
+        settings = new CqlSettings(
+                defaults.clientPort(),
+                defaults.maxRequestBytes(),
+                defaults.maxUnauthenticatedBytes(),
+                defaults.maxInFlightRequestsPerShard(),
+                defaults.maxPageBytes(),
+                defaults.statementCacheBytes(),
+                allowChangesWithSilentNodes);
     }
 
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */

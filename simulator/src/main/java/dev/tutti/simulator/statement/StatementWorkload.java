@@ -156,7 +156,11 @@ public final class StatementWorkload {
         };
         long startEpoch = history.getLatestEpoch();
         boolean mayChangeNothing = text.contains("default_time_to_live") || text.startsWith("REVOKE");
-        execute(node, ADMINISTRATOR, text, response -> history.recordChange(startEpoch, mayChangeNothing, response, getNowNanos()));
+        execute(
+                node,
+                ADMINISTRATOR,
+                text,
+                response -> history.recordChange(startEpoch, mayChangeNothing, response, getNowNanos()));
     }
 
     private void restoreObjects(SimulatedNode node) {

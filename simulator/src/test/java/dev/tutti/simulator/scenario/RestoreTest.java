@@ -217,7 +217,8 @@ class RestoreTest {
         driver.saveParts();
         String table = driver.beginRestore().targets().getFirst().table().name();
         scenario.isolateNode(scenario.getNode(0));
-        scenario.simulation.await(saver.call(node -> node.getCluster().propose(new SchemaChange.DropTable(KEYSPACE, table))));
+        scenario.simulation.await(
+                saver.call(node -> node.getCluster().propose(new SchemaChange.DropTable(KEYSPACE, table))));
 
         assertThatThrownBy(driver::beginRestore).hasMessageContainingAll("have not confirmed the drop of", table);
         scenario.simulation.getNetwork().heal();

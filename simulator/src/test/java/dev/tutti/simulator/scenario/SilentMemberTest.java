@@ -156,7 +156,8 @@ class SilentMemberTest {
         startCluster(3, replicationFactor, false);
         silent.getMachine().getDisk().setCapacityBytes(0);
 
-        for (String change : List.of("TRUNCATE shop.pairs", "DROP ROLE player", "DROP TABLE shop.pairs", CREATE_TABLE)) {
+        for (String change :
+                List.of("TRUNCATE shop.pairs", "DROP ROLE player", "DROP TABLE shop.pairs", CREATE_TABLE)) {
             assertThat(execute(first, change)).as(change).isEqualTo(SUCCESS);
             assertThat(execute(silent, ONE, SELECT).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
         }
@@ -200,7 +201,8 @@ class SilentMemberTest {
         startCluster(3, 3, true);
         silent.getMachine().losePower();
 
-        requireSuccess(first, "DROP TABLE shop.pairs", CREATE_TABLE, "DROP KEYSPACE shop", CREATE_KEYSPACE.formatted(3));
+        requireSuccess(
+                first, "DROP TABLE shop.pairs", CREATE_TABLE, "DROP KEYSPACE shop", CREATE_KEYSPACE.formatted(3));
     }
 
     @ParameterizedTest
@@ -228,10 +230,13 @@ class SilentMemberTest {
                 .filter(nodeIds -> !nodeIds.contains(first.getNodeId()))
                 .findFirst()
                 .orElseThrow();
-        List<SimulatedNode> minority = scenario.cluster.listNodes(node -> group.subList(0, 2).contains(node.getNodeId()));
+        List<SimulatedNode> minority =
+                scenario.cluster.listNodes(node -> group.subList(0, 2).contains(node.getNodeId()));
         scenario.simulation
                 .getNetwork()
-                .partition(listAddresses(minority), listAddresses(scenario.cluster.listNodes(node -> !minority.contains(node))));
+                .partition(
+                        listAddresses(minority),
+                        listAddresses(scenario.cluster.listNodes(node -> !minority.contains(node))));
         requireSuccess(
                 first, "ALTER KEYSPACE shop WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1}");
 
@@ -258,7 +263,8 @@ class SilentMemberTest {
         startCluster(3, 3, false);
         scenario.simulation
                 .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.") && !message.isLocal()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.")
+                        && !message.isLocal()
                         && message.target().address().equals(silent.getAddress()));
         String creation = "CREATE TABLE IF NOT EXISTS shop.raced (key int PRIMARY KEY)";
         var _ = frontEnds.connect(first, 0, FrontEnds.ADMINISTRATOR).execute(QUORUM, creation);

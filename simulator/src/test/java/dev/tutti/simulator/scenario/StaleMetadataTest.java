@@ -197,7 +197,8 @@ class StaleMetadataTest {
         createTrackTable();
         changeUnnoticed("ALTER TYPE music.point ADD y int");
 
-        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, line) VALUES (1, {start: {x: 1}})").error())
+        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, line) VALUES (1, {start: {x: 1}})")
+                        .error())
                 .isEqualTo(ErrorCode.WRITE_FAILURE);
     }
 
@@ -206,7 +207,9 @@ class StaleMetadataTest {
         createTrackTable();
         changeUnnoticed("ALTER TYPE music.point ADD y int");
 
-        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, value) VALUES (1, 1)").error()).isNull();
+        assertThat(execute(stale, QUORUM, "INSERT INTO music.tracks (key, value) VALUES (1, 1)")
+                        .error())
+                .isNull();
     }
 
     private void createTrackTable() {
