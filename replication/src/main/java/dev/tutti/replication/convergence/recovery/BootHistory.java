@@ -12,10 +12,12 @@ import java.util.function.LongPredicate;
  *     start and of each later one needs its own proof, or a restored disk would pass by starting twice.
  * @param confirmedSeal the shard's seal at that confirmation
  * @param fileIdentity that of the node's identity file in the current start
+ * @param hasUnconfirmedRollback whether the acceptors have not confirmed the epoch since the last rollback, so that the
+ *     disk may have lost keyspaces which it does not know yet
  */
-record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSeal, long fileIdentity) {
+record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSeal, long fileIdentity, boolean hasUnconfirmedRollback) {
     static final long UNCONFIRMED = -1;
-    static final BootHistory EMPTY = new BootHistory(List.of(), UNCONFIRMED, 0, 0);
+    static final BootHistory EMPTY = new BootHistory(List.of(), UNCONFIRMED, 0, 0, false);
 
     private static final int MAX_BOOT_COUNT = 256;
 
@@ -42,7 +44,7 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
             bootNumber = ended.bootNumber() + 1;
         }
         next.add(Boot.begin(bootNumber, bootId));
-        return new BootHistory(next, confirmedBootNumber, confirmedSeal, recovered.fileIdentity());
+        return new BootHistory(next, confirmedBootNumber, confirmedSeal, recovered.fileIdentity(), hasUnconfirmedRollback);
     }
 
     /**
@@ -54,7 +56,7 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
         Boot current = boots.getLast();
         long bootNumber = Math.max(current.bootNumber(), lostBootNumber) + ROLLBACK_BOOT_NUMBER_GAP;
         return new BootHistory(
-                List.of(Boot.begin(bootNumber, current.bootId())), bootNumber, confirmedSeal, fileIdentity);
+                List.of(Boot.begin(bootNumber, current.bootId())), bootNumber, confirmedSeal, fileIdentity, true);
     }
 
     /**
@@ -68,11 +70,15 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
         var next = new ArrayList<>(
                 startBoot(0, new Recovery(position, 0, false, fileIdentity)).boots());
         next.set(next.size() - 1, Boot.begin(bootNumber, 0));
-        return new BootHistory(next, UNCONFIRMED, 0, fileIdentity);
+        return new BootHistory(next, UNCONFIRMED, 0, fileIdentity, hasUnconfirmedRollback);
     }
 
     BootHistory withConfirmation(long bootNumber, long seal) {
-        return new BootHistory(boots, bootNumber, seal, fileIdentity);
+        return new BootHistory(boots, bootNumber, seal, fileIdentity, hasUnconfirmedRollback);
+    }
+
+    BootHistory withUnconfirmedRollback(boolean isUnconfirmed) {
+        return new BootHistory(boots, confirmedBootNumber, confirmedSeal, fileIdentity, isUnconfirmed);
     }
 
     /** Returns whether a start after the one with firstBootNumber has found a copy of the directory. */
@@ -117,7 +123,7 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
                 next.set(index, boot.addVoucher(diskId));
             }
         }
-        return new BootHistory(next, confirmedBootNumber, confirmedSeal, fileIdentity);
+        return new BootHistory(next, confirmedBootNumber, confirmedSeal, fileIdentity, hasUnconfirmedRollback);
     }
 
     /**

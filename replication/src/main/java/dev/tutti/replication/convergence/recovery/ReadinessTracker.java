@@ -170,6 +170,7 @@ public final class ReadinessTracker {
 
     /** See {@link Convergence#overrideReadReadiness}. */
     public int overrideReadiness() {
+        rollbacks.trustEpoch();
         List<RangeReplica> replicas = table.getReplicas().stream()
                 .filter(replica -> ReadinessRules.canOverride(
                         replica, context.sealClock().getStampBound(replica.getSuspicionNanos())))

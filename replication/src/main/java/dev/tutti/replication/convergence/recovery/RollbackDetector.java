@@ -43,6 +43,7 @@ public final class RollbackDetector {
 
     private boolean isConfirmingEpoch;
     private boolean lacksEpochProof;
+    private boolean hasUnconfirmedRollback;
     private boolean isMarked;
     private boolean isUnconfirmedCopy;
 
@@ -55,7 +56,9 @@ public final class RollbackDetector {
         bootId = context.getRandom().nextLong();
         lacksEpochProof = context.cluster().getStartKind() == StartKind.RESTARTED;
         // The start that detected the rollback may have ended before the confirmation.
+        hasUnconfirmedRollback = recoveredHistory.hasUnconfirmedRollback();
         table.setEpochUnconfirmed(!recoveredHistory.boots().isEmpty() && recoveredHistory.hasRecordedRollback());
+        table.setFounderStateSource(this::chooseFounderState);
     }
 
     /** Gives the new shard with that index a history; logPosition is where the old shards' last start ended. */
@@ -67,7 +70,8 @@ public final class RollbackDetector {
                         BOOTS,
                         state.loadRecord(BOOTS, shard)
                                 .orElse(BootHistory.EMPTY)
-                                .addResharding(lastBootNumber + 1, logPosition)));
+                                .addResharding(lastBootNumber + 1, logPosition)
+.withUnconfirmedRollback(state.listRecords(BOOTS).stream().anyMatch(BootHistory::hasUnconfirmedRollback))));
     }
 
     /**
@@ -176,6 +180,7 @@ public final class RollbackDetector {
     CompletableFuture<Void> startRebuild(String cause) {
         table.startRebuild(replica -> replica.getPhase() != Phase.REBUILDING, cause);
         table.setEpochUnconfirmed(true);
+        hasUnconfirmedRollback = true;
         return store.saveReplicas(table);
     }
 
@@ -232,7 +237,20 @@ public final class RollbackDetector {
      * the acceptors confirm the shard's epoch, unless the marker or a trusted voucher proves the disk.
      */
     public boolean mayHaveLostEpoch() {
-        return lacksEpochProof && !isProvenByMarker();
+        return hasUnconfirmedRollback || (lacksEpochProof && !isProvenByMarker());
+    }
+
+    /** The operator's override. It does not outweigh a rollback that was detected. */
+    void trustEpoch() {
+        lacksEpochProof = false;
+    }
+
+    /** A keyspace of which the log has no state may have been created, and written, in a part that the disk has lost. */
+    private ReplicaState chooseFounderState() {
+        if (hasUnconfirmedRollback) {
+            return ReplicaState.REBUILD_DISCARDING;
+        }
+        return mayHaveLostEpoch() ? ReplicaState.UNCONFIRMED : ReplicaState.READY;
     }
 
     /**
@@ -245,16 +263,17 @@ public final class RollbackDetector {
 
     /**
      * Records whether earlier starts still need proofs. They may do so again, once the shard learns of a keyspace from
-     * before this start. A restarted shard without ranges has confirmed nothing.
+     * before this start. A restarted shard has confirmed nothing without ranges, or while it may lack a keyspace.
      */
     public CompletableFuture<Void> recordConfirmation(long seal) {
         boolean isConfirmed =
                 table.countReplicas(state -> state == ReplicaState.UNCONFIRMED || state == ReplicaState.VOUCHED) == 0
+                        && !mayHaveLostEpoch()
                         && !(table.getReplicas().isEmpty() && context.cluster().getStartKind() == StartKind.RESTARTED);
         long bootNumber = isConfirmed ? history.boots().getLast().bootNumber() : recoveredHistory.confirmedBootNumber();
-        return bootNumber == history.confirmedBootNumber()
+        return bootNumber == history.confirmedBootNumber() && hasUnconfirmedRollback == history.hasUnconfirmedRollback()
                 ? historyWrite
-                : saveHistory(history.withConfirmation(bootNumber, isConfirmed ? seal : history.confirmedSeal()));
+                : saveHistory(history.withConfirmation(bootNumber, isConfirmed ? seal : history.confirmedSeal()).withUnconfirmedRollback(hasUnconfirmedRollback));
     }
 
     /**
@@ -274,6 +293,7 @@ public final class RollbackDetector {
                             if (isLatest) {
                                 table.setEpochUnconfirmed(false);
                                 lacksEpochProof = false;
+                                hasUnconfirmedRollback = false;
                             }
                         },
                         context.loop());

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +61,7 @@ public final class ReplicaTable {
     private long changeCount;
     private long incarnation;
     private boolean isEpochUnconfirmed;
+    private Supplier<ReplicaState> founderStateSource = () -> ReplicaState.READY;
 
     /** @param shardCount that of the storage. A proposal of an earlier start can put another one in the metadata. */
     public ReplicaTable(ConvergenceContext context, int shardCount) {
@@ -109,6 +111,11 @@ public final class ReplicaTable {
 
     public void setEpochUnconfirmed(boolean isEpochUnconfirmed) {
         this.isEpochUnconfirmed = isEpochUnconfirmed;
+    }
+
+    /** source returns the best state in which a replica that has been a member since its keyspace's creation may begin. */
+    public void setFounderStateSource(Supplier<ReplicaState> source) {
+        founderStateSource = source;
     }
 
     /**
@@ -344,8 +351,9 @@ public final class ReplicaTable {
         return replicaSet.isUnfilled(nodeId) && !replicaSet.isCurrent(nodeId);
     }
 
-    private static ReplicaState chooseFounderState(boolean mayHaveAcknowledged) {
-        return mayHaveAcknowledged ? ReplicaState.UNCONFIRMED : ReplicaState.READY;
+    private ReplicaState chooseFounderState(boolean mayHaveAcknowledged) {
+        ReplicaState state = founderStateSource.get();
+        return mayHaveAcknowledged && state == ReplicaState.READY ? ReplicaState.UNCONFIRMED : state;
     }
 
     /** A replacement that is new in a move has lost what its predecessor acknowledged, but the fill restores it. */
