@@ -21,8 +21,8 @@ sequence as one fault.
 | A witness on every write | Exact, but a further round trip or replica on the request path |
 | Evidence that a restore cannot roll back | Chosen: a marker in memory, peers' recent positions, the identity of a file |
 
-No rule can tell two racks that return from every rollback, so one case remains; [the guarantees](../docs/guarantees.md#the-old-disk-that-goes-unnoticed)
-state it and `DiskProofTest` shows it.
+No rule can tell two racks that return from every rollback, so one case remained. The voucher below has since become
+[a setting that is off by default](bug-unnoticed-old-disk.md).
 
 ## Details that changed on the way
 

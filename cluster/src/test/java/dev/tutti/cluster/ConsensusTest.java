@@ -4,6 +4,7 @@ import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createTable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException;
@@ -219,6 +220,7 @@ class ConsensusTest {
         TestCluster cluster = TestCluster.start(3);
         cluster.get(2).machine.losePower();
         cluster.get(1).machine.losePower();
+        cluster.get(1).trustsTimedDiskProofs = true;
         cluster.get(1).start();
         cluster.runForSeconds(60);
         assertThat(cluster.simulation
@@ -226,6 +228,23 @@ class ConsensusTest {
                         .isAcceptorFenced())
                 .isTrue();
 
+        assertThat(cluster.get(0).propose(createKeyspace("music", 3)).getKeyspaces())
+                .hasSize(1);
+    }
+
+    @Test
+    void keepsRebootedAcceptorFromVotingUntilThirdReturnsByDefault() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.get(2).machine.losePower();
+        cluster.get(1).machine.losePower();
+        cluster.get(1).start();
+        cluster.runForSeconds(180);
+
+        assertThatThrownBy(() -> cluster.get(0).propose(createKeyspace("refused", 3)))
+                .hasMessageContaining("trust-disk");
+
+        cluster.get(2).start();
+        cluster.runForSeconds(10);
         assertThat(cluster.get(0).propose(createKeyspace("music", 3)).getKeyspaces())
                 .hasSize(1);
     }

@@ -38,7 +38,7 @@ final class TestCluster {
         final SimulatedMachine machine;
         String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
-        boolean trustsTimedDiskProofs = true;
+        boolean trustsTimedDiskProofs;
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();
         ClusterMember relocatingMember;

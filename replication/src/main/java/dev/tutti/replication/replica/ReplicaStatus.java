@@ -14,7 +14,8 @@ public enum ReplicaStatus {
     /** The detail is the seal. */
     SEALED("has sealed the write's stamp"),
     VOUCHED_ONLY("has restarted and is not yet confirmed by all other replicas"),
-    NOT_READY("has not caught up, or has an unconfirmed disk; see tutti status and tutti trust-disk"),
+    NOT_READY("has not caught up, or has restarted and waits for all other replicas to confirm its disk; start them,"
+            + " or see tutti status and tutti trust-disk"),
     CLOCK_AHEAD("has a clock too far behind the coordinator's"),
     BACKDATED("refuses a timestamp older than the grace period"),
     OVERLOADED("is overloaded"),

@@ -81,7 +81,8 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
                 tally.count(),
                 "Cannot achieve consistency level " + consistency + ": replica "
                         + route.peers[Integer.numberOfTrailingZeros(unreadyMask)].endpoint.address()
-                        + " is rebuilding or unreachable, and too few others are alive; see tutti status");
+                        + " is rebuilding, unreachable or waits for all other replicas to confirm its disk, and too few others"
+                        + " are alive; start them, or see tutti status and tutti trust-disk");
         CompletableFuture<?> report = coordinator.writeReadiness.refreshReports(route, unreadyMask, nowNanos);
         if (report == null) {
             return refusal;

@@ -7,6 +7,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
@@ -15,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored disk that has lost a schema change must not form a quorum with a replica that missed the change. */
 class LostEpochTest {
@@ -95,6 +97,40 @@ class LostEpochTest {
         assertThat(execute(restored, "INSERT INTO music.pairs (key, other) VALUES (0, 1)")
                         .error())
                 .isNull();
+    }
+
+    /** The stale peer's last witness is so recent that it would vouch for the image, if timed proofs were trusted. */
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP ROLE player", "REVOKE MODIFY ON KEYSPACE music FROM player"})
+    void refusesQuorumWritesByRightThatImageStillHas(String revocation) {
+        scenario = new Scenario(1, 3, 3);
+        frontEnds = new FrontEnds(scenario.cluster, true);
+        SimulatedNode current = scenario.getNode(0);
+        SimulatedNode restored = scenario.getNode(1);
+        for (String statement : List.of(
+                "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)",
+                "CREATE ROLE player WITH PASSWORD = 'player' AND LOGIN = true",
+                "GRANT MODIFY ON KEYSPACE music TO player")) {
+            assertThat(execute(current, statement).error()).isNull();
+        }
+        scenario.converge();
+
+        scenario.isolateNode(scenario.getNode(2));
+        SimulatedDisk disk = restored.getMachine().getDisk();
+        SimulatedDisk.Image image = disk.createImage();
+        long imageEpoch = restored.getMetadata().getEpoch();
+        execute(current, revocation);
+        assertThat(restored.getMetadata().getEpoch()).isGreaterThan(imageEpoch);
+        restored.getMachine().losePower();
+        disk.restore(image);
+        scenario.isolateNode(current);
+        restored.start();
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+
+        CqlResponse response = scenario.simulation.await(frontEnds
+                .connect(restored, 0, "player")
+                .execute(QUORUM, "INSERT INTO music.pairs (key, value) VALUES (0, 1)"));
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
     }
 
     private CqlResponse insertRow(SimulatedNode node, int key) {

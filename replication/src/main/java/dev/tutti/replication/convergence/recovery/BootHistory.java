@@ -15,7 +15,12 @@ import java.util.function.LongPredicate;
  * @param hasUnconfirmedRollback whether the acceptors have not confirmed the epoch since the last rollback, so that the
  *     disk may have lost keyspaces which it does not know yet
  */
-record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSeal, long fileIdentity, boolean hasUnconfirmedRollback) {
+record BootHistory(
+        List<Boot> boots,
+        long confirmedBootNumber,
+        long confirmedSeal,
+        long fileIdentity,
+        boolean hasUnconfirmedRollback) {
     static final long UNCONFIRMED = -1;
     static final BootHistory EMPTY = new BootHistory(List.of(), UNCONFIRMED, 0, 0, false);
 
@@ -44,7 +49,8 @@ record BootHistory(List<Boot> boots, long confirmedBootNumber, long confirmedSea
             bootNumber = ended.bootNumber() + 1;
         }
         next.add(Boot.begin(bootNumber, bootId));
-        return new BootHistory(next, confirmedBootNumber, confirmedSeal, recovered.fileIdentity(), hasUnconfirmedRollback);
+        return new BootHistory(
+                next, confirmedBootNumber, confirmedSeal, recovered.fileIdentity(), hasUnconfirmedRollback);
     }
 
     /**

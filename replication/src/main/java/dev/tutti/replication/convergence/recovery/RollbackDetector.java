@@ -71,7 +71,8 @@ public final class RollbackDetector {
                         state.loadRecord(BOOTS, shard)
                                 .orElse(BootHistory.EMPTY)
                                 .addResharding(lastBootNumber + 1, logPosition)
-.withUnconfirmedRollback(state.listRecords(BOOTS).stream().anyMatch(BootHistory::hasUnconfirmedRollback))));
+                                .withUnconfirmedRollback(state.listRecords(BOOTS).stream()
+                                        .anyMatch(BootHistory::hasUnconfirmedRollback))));
     }
 
     /**
@@ -273,7 +274,8 @@ public final class RollbackDetector {
         long bootNumber = isConfirmed ? history.boots().getLast().bootNumber() : recoveredHistory.confirmedBootNumber();
         return bootNumber == history.confirmedBootNumber() && hasUnconfirmedRollback == history.hasUnconfirmedRollback()
                 ? historyWrite
-                : saveHistory(history.withConfirmation(bootNumber, isConfirmed ? seal : history.confirmedSeal()).withUnconfirmedRollback(hasUnconfirmedRollback));
+                : saveHistory(history.withConfirmation(bootNumber, isConfirmed ? seal : history.confirmedSeal())
+                        .withUnconfirmedRollback(hasUnconfirmedRollback));
     }
 
     /**
