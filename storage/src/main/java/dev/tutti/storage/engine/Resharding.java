@@ -132,9 +132,10 @@ final class Resharding {
             var newIds = new HashMap<Long, Long>();
             for (Manifest.FileEntry file : source.files()) {
                 newIds.put(file.id(), ++lastFileId);
-                fileSystem.createLink(
-                        FileStore.locateFile(getDirectory(shard), lastFileId),
-                        FileStore.locateFile(getDirectory(sourceShard), file.id()));
+                Path link = FileStore.locateFile(getDirectory(shard), lastFileId);
+                // No manifest has this id, but an interrupted change or compaction may have left a file with it.
+                fileSystem.delete(link);
+                fileSystem.createLink(link, FileStore.locateFile(getDirectory(sourceShard), file.id()));
             }
             manifest = adoptDamage(manifest.adoptFiles(source, movedRanges, id -> newIds.getOrDefault(id, 0L)), source);
         }
