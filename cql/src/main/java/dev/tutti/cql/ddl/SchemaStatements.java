@@ -131,6 +131,7 @@ public final class SchemaStatements {
             case DropColumnsContext _ -> throw CqlException.unsupported("ALTER TABLE DROP with USING TIMESTAMP");
             case AlterOptionsContext alter -> {
                 TableOptionChanges options = TableOptionChanges.parse(alter.property());
+                options.checkNotRestoring(compilation.getCatalog().findTable(keyspaceName, name));
                 warnings = options.warnings();
                 yield new SchemaChange.AlterTableOptions(
                         keyspaceName,

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cql.parser.CqlParser.PropertyContext;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.snapshot.RestoreMarker;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -82,5 +83,17 @@ record TableOptionChanges(
                 Objects.requireNonNullElse(defaultTtlSeconds, defaults.defaultTtlSeconds()),
                 Objects.requireNonNullElse(comment, defaults.comment()),
                 Boolean.TRUE.equals(isInImportMode));
+    }
+
+    /** A restore keeps its progress in the comment, needs its own grace period, and sets these options when it completes. */
+    void checkNotRestoring(@Nullable Table table) {
+        if (table != null
+                && RestoreMarker.isMarker(table.getMetadata().options().comment())
+                && (comment != null || gcGraceSeconds != null || isInImportMode != null)
+                && !RestoreMarker.ABANDONED_COMMENT.equals(comment)) {
+            throw CqlException.invalid("Table " + table + " is being restored, so its comment, gc_grace_seconds and"
+                    + " import_mode cannot change. Complete the restore, or end it for good with comment = '"
+                    + RestoreMarker.ABANDONED_COMMENT + "'");
+        }
     }
 }

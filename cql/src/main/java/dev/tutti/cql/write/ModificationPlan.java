@@ -12,8 +12,10 @@ import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.TableAccess;
+import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.snapshot.RestoreMarker;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -126,6 +128,7 @@ public final class ModificationPlan implements Plan {
         request.beginAccess(access);
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
         long timestamp = attributes.evaluateTimestamp(request, defaultTimestamp);
+        checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);
         var cells = new CellOperation.CellWriter(
                 request.getShard().getRowWriter(),
@@ -196,6 +199,17 @@ public final class ModificationPlan implements Plan {
             }
             rows.endRow();
             return rows.output().toByteArray();
+        }
+    }
+
+    /** The replicas of a table that is being restored must accept old timestamps, so only this check keeps clients' out. */
+    private void checkRestoreFloor(long timestamp) {
+        long floorMicros =
+                RestoreMarker.parseTimestampFloor(table.getMetadata().options().comment());
+        if (floorMicros != Long.MIN_VALUE && timestamp <= floorMicros) {
+            throw CqlException.invalid(
+                    "Timestamp " + timestamp + " is too old: " + table + " refuses timestamps up to " + floorMicros
+                            + ", because the table that it is restored from may have purged the deletes of such writes");
         }
     }
 }

@@ -1,0 +1,39 @@
+package dev.tutti.cql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What clients may do to a table whose comment marks an incomplete restore. */
+class RestoringTableTest {
+    private final TestClient client = new TestNode().connect();
+
+    @BeforeEach
+    void createTable() {
+        client.run("CREATE TABLE likes (k int PRIMARY KEY, v int) WITH comment ="
+                + " 'incomplete restore of snapshot 1-a, 7 ranges written; refuses timestamps up to 100'");
+    }
+
+    @Test
+    void refusesTimestampsThatTheOriginalTableRefused() {
+        assertThat(client.getError("INSERT INTO likes (k, v) VALUES (1, 1) USING TIMESTAMP 100"))
+                .contains("refuses timestamps up to 100");
+        client.run("INSERT INTO likes (k, v) VALUES (2, 2) USING TIMESTAMP 101");
+
+        assertThat(client.select("SELECT k FROM likes")).containsExactly("2");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"comment = 'mine'", "gc_grace_seconds = 60", "import_mode = true"})
+    void refusesOptionsThatTheRestoreNeedsUntilItIsAbandoned(String option) {
+        assertThat(client.getError("ALTER TABLE likes WITH " + option)).contains("is being restored");
+
+        client.run(
+                "ALTER TABLE likes WITH default_time_to_live = 5",
+                "ALTER TABLE likes WITH comment = 'abandoned restore'",
+                "ALTER TABLE likes WITH " + option);
+    }
+}
