@@ -83,7 +83,9 @@ public final class SnapshotService {
     }
 
     private Source createSource(ClusterMetadata metadata) {
-        long nowMicros = firstLoop.getClock().getWallMicros();
+        // A wall clock that is ahead would make the restored tables refuse timestamps that these accept.
+        long nowMicros = Math.min(
+                firstLoop.getClock().getWallMicros(), cluster.getClock().getMicros());
         var keyspaces = new ArrayList<Keyspace>();
         var tables = new ArrayList<Table>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
