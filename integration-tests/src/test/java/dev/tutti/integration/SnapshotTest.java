@@ -8,6 +8,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -93,6 +94,39 @@ class SnapshotTest {
             }
             target.assertConvergence();
             target.runCommand(1, "restore", location).assertFailure("already exists");
+        }
+    }
+
+    @Test
+    void savesOnlyTheRequestedKeyspaceAlsoWhenContinued() throws Exception {
+        Path snapshot = directory.resolve("selected");
+        String location = "--directory=" + snapshot;
+        String secret = "q7Zp2Lk9Xw4Rb8Nv";
+        try (var cluster = TestCluster.start("snapshot-keyspace", 1)) {
+            cluster.runCql("""
+                    CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE KEYSPACE billing WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE test.pairs (key int PRIMARY KEY, value text);
+                    CREATE TABLE billing.cards (id int PRIMARY KEY, number text);
+                    INSERT INTO test.pairs (key, value) VALUES (1, 'first');
+                    INSERT INTO billing.cards (id, number) VALUES (1, '%s')""".formatted(secret)).assertSuccess();
+            createLists(cluster);
+            CommandResult expected = cluster.runCql(QUERY);
+            cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("Saved 2 tables");
+
+            // This is the state before the last step, but for a file that was deleted to make room.
+            Files.move(snapshot.resolve("manifest.json"), snapshot.resolve("incomplete.json"));
+            Files.delete(listFiles(snapshot).getFirst());
+            cluster.runCommand(1, "snapshot", location).assertFailure("with --keyspace=test");
+            cluster.runCommand(1, "snapshot", location, "--keyspace=billing").assertFailure("with --keyspace=test");
+            cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("is unusable", "Saved");
+
+            for (Path file : listFiles(snapshot)) {
+                assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(secret);
+            }
+            cluster.runCql("DROP KEYSPACE test").assertSuccess();
+            cluster.runCommand(1, "restore", location).assertSuccess("303 rows");
+            assertThat(cluster.runCql(QUERY)).isEqualTo(expected);
         }
     }
 
