@@ -8,6 +8,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -67,6 +68,9 @@ final class SimulatedFileSystem implements FileSystem {
     public void createLink(Path link, Path file) throws IOException {
         disk.beginModification(this);
         requireDirectory(link.getParent());
+        if (namespace.files.containsKey(link)) {
+            throw new FileAlreadyExistsException(link.toString());
+        }
         namespace.changeEntry(null, link, getInode(file));
     }
 
