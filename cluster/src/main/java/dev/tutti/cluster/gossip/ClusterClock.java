@@ -37,6 +37,9 @@ public final class ClusterClock {
     /** The estimate minus the monitor's elapsed time. */
     private final AtomicLong originMicros = new AtomicLong(NO_ORIGIN);
 
+    /** Where the estimate started or last skipped to. The time before that, a stop for example, may have moved no stamp. */
+    private volatile long resumptionMicros;
+
     /** The last trusted wall time minus the monitor's elapsed time. */
     private volatile long trustedOriginMicros = NO_ORIGIN;
 
@@ -66,7 +69,11 @@ public final class ClusterClock {
     /** Returns the highest stamp that a write can have had at a past moment, or Long.MAX_VALUE if that is unknown. */
     public long getStampBound(long momentNanos) {
         long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - momentNanos);
-        return isSet() ? getMicros() - elapsedMicros + maxOffsetMicros : Long.MAX_VALUE;
+        if (!isSet()) {
+            return Long.MAX_VALUE;
+        }
+        long nowMicros = getMicros();
+        return Math.max(nowMicros - elapsedMicros, Math.min(nowMicros, resumptionMicros)) + maxOffsetMicros;
     }
 
     /** Returns what must be added to a recent stamp to get the wall time at which it was current. */
@@ -162,6 +169,9 @@ public final class ClusterClock {
     }
 
     private void raiseTo(long estimateMicros) {
+        if (estimateMicros > getEstimateMicros() + maxOffsetMicros) {
+            resumptionMicros = estimateMicros;
+        }
         originMicros.accumulateAndGet(estimateMicros - monitor.getElapsedMicros(), Math::max);
     }
 }

@@ -84,6 +84,22 @@ class ClusterClockTest implements Clock {
     }
 
     @Test
+    void boundsStampsOfStartByLastSealWhenItResumesLate() {
+        long lastSeal = START - 600 * SECOND;
+        elapsedMicros += 60 * SECOND;
+        recordPeerErrors(0);
+        clock.resumeFrom(lastSeal, 0);
+
+        assertThat(clock.getStampBound(0)).isEqualTo(lastSeal + SECOND);
+
+        long peerLastSeal = lastSeal + 30 * SECOND;
+        clock.adoptPeerEstimate(peerLastSeal);
+        tickFor(10 * SECOND, true);
+
+        assertThat(clock.getStampBound(0)).isEqualTo(peerLastSeal + SECOND);
+    }
+
+    @Test
     void addsLagOnlyToStampsSinceJump() {
         startAndJump(YEAR, YEAR, YEAR);
 
