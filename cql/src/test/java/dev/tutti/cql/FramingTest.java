@@ -11,6 +11,7 @@ import com.datastax.oss.protocol.internal.response.result.DefaultRows;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,29 @@ class FramingTest {
                 .isEqualTo("PROTOCOL_ERROR: Invalid or unsupported protocol version (" + version
                         + "); the lowest supported version is 4 and the greatest is 4");
         assertThat(client.isClosed()).isTrue();
+    }
+
+    @Test
+    void refusesANegativeStreamId() {
+        TestClient client = node.connect();
+
+        client.send(client.encode(-1, new Query(SELECT)));
+
+        var response = client.receiveFrame();
+        assertThat(response.streamId).isZero();
+        assertThat(TestClient.formatError(response.message)).isEqualTo("PROTOCOL_ERROR: Negative stream id -1");
+        assertThat(client.isClosed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0x01, 0x02, 0x04, 0x08, 0x40})
+    void refusesABatchWithTheFlagsOfAQuery(int flags) {
+        TestClient client = node.connect();
+
+        // A header, an empty logged batch at ONE, the flags, and zeros for the parameter that a flag announces.
+        client.send(HexFormat.of().parseHex("040000010d0000000a" + "0000000001" + "%02x".formatted(flags) + "00000000"));
+
+        assertThat(TestClient.formatError(client.receiveFrame().message)).startsWith("PROTOCOL_ERROR: Invalid BATCH flags");
     }
 
     @Test

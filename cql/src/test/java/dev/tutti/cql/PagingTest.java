@@ -166,7 +166,7 @@ class PagingTest {
         state.duplicate().get(bytes);
 
         assertThat(getError("SELECT * FROM t WHERE k = 2", bytes)).startsWith("PROTOCOL_ERROR");
-        assertThat(getError("SELECT * FROM other", bytes)).startsWith("PROTOCOL_ERROR");
+        assertThat(getError("SELECT * FROM other", bytes)).startsWith("INVALID").contains("another table");
         for (int index = 0; index < bytes.length; index++) {
             byte[] damaged = bytes.clone();
             damaged[index] ^= 0x40;

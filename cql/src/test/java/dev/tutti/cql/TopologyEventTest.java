@@ -207,6 +207,22 @@ class TopologyEventTest {
         assertThat(control.select(select)).containsExactly("'dc1'");
     }
 
+    @Test
+    void showsADrainingNodeToTheJavaDriver3InAnotherDataCenterUntilItIsDown() {
+        TestClient control = register("DataStax Java Driver", "3.11.5");
+        String select = "SELECT data_center FROM system.peers WHERE peer = '10.0.0.2'";
+
+        announceStatus(NodeStatus.DRAINING, 2);
+
+        assertThat(receiveEvents(control)).containsExactly("MOVED_NODE /10.0.0.2:9042");
+        assertThat(control.select(select)).containsExactly("'dc1-draining'");
+
+        announceStatus(NodeStatus.DOWN, 2);
+
+        assertThat(receiveEvents(control)).containsExactly("DOWN /10.0.0.2:9042", "MOVED_NODE /10.0.0.2:9042");
+        assertThat(control.select(select)).containsExactly("'dc1'");
+    }
+
     private void announceStatus(NodeStatus status, int... numbers) {
         IntStream.of(numbers).forEach(number -> node.cluster.announceStatus(getNodeId(number), status));
         node.simulation.runFor(Duration.ofSeconds(1));

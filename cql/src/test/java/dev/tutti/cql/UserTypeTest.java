@@ -227,10 +227,6 @@ class UserTypeTest {
         client.run("ALTER TYPE point RENAME x TO y AND y TO x");
 
         assertThat(node.connect(node.service, JAVA_DRIVER).call(execute)).isInstanceOf(Unprepared.class);
-        for (int retryCount = 0; retryCount < 32; retryCount++) {
-            assertThat(nodeJs.call(execute)).isInstanceOf(Unprepared.class);
-            nodeJs.prepare(update);
-        }
         assertThat(TestClient.formatError(nodeJs.call(execute))).contains("clearPrepared");
     }
 }

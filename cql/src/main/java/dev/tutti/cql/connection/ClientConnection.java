@@ -106,6 +106,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         decoder.stop();
         session.close();
         service.removeUnrecognizedConnection(this);
+        if (statements != null) {
+            statements.close();
+        }
         if (subscriber != null) {
             service.getEvents().unsubscribe(subscriber);
         }
@@ -128,6 +131,11 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     @Override
     public void handleFrame(int flags, int streamId, int opcode, ByteReader frameBody) {
+        if (streamId < 0) {
+            // A response with this id would be read as an event.
+            handleRefusal(0, CqlException.protocol("Negative stream id " + streamId), true);
+            return;
+        }
         try {
             ByteReader body = unwrapBody(flags, frameBody);
             switch (opcode) {
@@ -213,8 +221,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             closeChannel();
             return;
         }
-        statements = new StatementHandler(service, session, driver);
+        statements = new StatementHandler(service, shard.getLoop(), session, driver);
         subscriber = new EventSubscriber(shard, session, responses, driver, this::closeChannel);
+        session.setReadsColumnsOfEachPage(driver.readsColumnsOfEachPage());
         session.setRingView(new RingView(driver == DriverKind.OTHER, Set.of(), Set.of()));
         if (service.getAuthenticator().isLoginRequired()) {
             state = State.LOGIN;

@@ -37,6 +37,21 @@ enum DriverKind {
 
     /** Returns whether the driver is known to decode a result with its columns even if it asked to omit them. */
     boolean prefersResultColumns() {
-        return isJava() || this == PYTHON;
+        return this != OTHER;
+    }
+
+    /** Returns whether a user-defined value is encoded by its own fields, and not by those of the prepared variable. */
+    boolean encodesAllFields() {
+        return this == JAVA || this == EARLY_JAVA_4;
+    }
+
+    /** Returns whether the driver answers Unprepared with a PREPARE and the same id, whatever id that yields. */
+    boolean retriesWithOldId(boolean isInBatch) {
+        return this == NODE_JS || this == LEGACY_JAVA || (this == PYTHON && isInBatch);
+    }
+
+    /** Returns whether the driver is known to name the values of each page by that page's columns. */
+    boolean readsColumnsOfEachPage() {
+        return this == JAVA || this == EARLY_JAVA_4 || this == NODE_JS;
     }
 }

@@ -3,6 +3,7 @@ package dev.tutti.cql.connection;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -125,19 +126,22 @@ final class EventBroadcaster {
 
     private record SchemaObject(SchemaEvent.Target target, String keyspaceName, String name) {}
 
-    /** Maps each keyspace, type and table to a value that differs whenever its definition does. */
+    /** Maps each keyspace, type and table to a value that differs whenever it or a type within it does. */
     private static Map<SchemaObject, Object> listSchemaObjects(ClusterMetadata metadata) {
         var objects = new LinkedHashMap<SchemaObject, Object>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             objects.put(new SchemaObject(SchemaEvent.Target.KEYSPACE, keyspace.name(), ""), keyspace.replication());
             var types = new TypeGraph(metadata.getTypes(keyspace.id()));
             for (TypeMetadata type : types.sortByDependency()) {
-                objects.put(new SchemaObject(SchemaEvent.Target.TYPE, keyspace.name(), type.name()), type);
+                objects.put(new SchemaObject(SchemaEvent.Target.TYPE, keyspace.name(), type.name()),
+                        List.of(type, types.collectTypes(type.fields().stream().map(TypeMetadata.Field::type).toList())));
             }
             for (TableMetadata table : metadata.getTables(keyspace.id())) {
+                List<TypeMetadata> usedTypes =
+                        types.collectTypes(table.columns().stream().map(ColumnMetadata::type).toList());
                 objects.put(
                         new SchemaObject(SchemaEvent.Target.TABLE, keyspace.name(), table.name()),
-                        List.of(table.uuid(), table.columns(), table.options()));
+                        List.of(table.uuid(), table.columns(), table.options(), usedTypes));
             }
         }
         return objects;

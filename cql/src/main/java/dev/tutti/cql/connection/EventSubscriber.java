@@ -98,9 +98,10 @@ final class EventSubscriber {
     }
 
     /**
-     * Makes the driver finish its requests to the nodes and close its connections, or undoes that. The Java driver does
-     * so for a removed node, and the Node.js driver for one in another data center. A driver that has removed all nodes
-     * never reconnects, so a node does not announce its own removal: it closes the connection, and the next one does.
+     * Makes the driver finish its requests to the nodes and close its connections, or undoes that. The Java driver 4 does
+     * so for a removed node. Version 3 would abort its requests; like the Node.js driver, it stops using a node in another
+     * data center. A driver that has removed all nodes never reconnects, so a node does not announce its own removal: it
+     * closes the connection, and the next one does.
      */
     void announceDrainingNodes(List<NodeInfo> nodes, int localNodeId) {
         List<NodeInfo> previous = announcedDrainingNodes;
@@ -108,7 +109,7 @@ final class EventSubscriber {
         List<NodeInfo> changedNodes = Stream.concat(previous.stream(), nodes.stream())
                 .filter(node -> previous.contains(node) != nodes.contains(node))
                 .toList();
-        if (driver == DriverKind.NODE_JS && !changedNodes.isEmpty()) {
+        if ((driver == DriverKind.NODE_JS || driver == DriverKind.LEGACY_JAVA) && !changedNodes.isEmpty()) {
             session.setRingView(session.getRingView().withRemoteNodeIds(collectIds(nodes)));
             sendNodeEvent(NodeEvent.MOVED_NODE, changedNodes.getFirst(), clientPort);
         } else if (driver.isJava()) {

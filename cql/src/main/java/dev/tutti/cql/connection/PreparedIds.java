@@ -1,12 +1,15 @@
 package dev.tutti.cql.connection;
 
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.connection.UnpreparedReports.Report;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.types.UserType;
-import java.util.LinkedHashMap;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,41 +24,63 @@ import org.jspecify.annotations.Nullable;
  * So their outdated ids are accepted only with values that have all fields.
  */
 final class PreparedIds {
-    private static final int MAX_UNPREPARED_ID_COUNT = 1_000;
-
-    /** The Node.js driver prepares and retries without end, even if that gives the statement another key. */
+    /** Several drivers prepare and retry without end, even if that gives the statement another id. */
     private static final int MAX_FUTILE_RETRY_COUNT = 32;
 
-    /**
-     * An id that was reported as unprepared.
-     *
-     * @param prepareCount the connection's count of PREPARE requests at the last report
-     * @param futileRetryCount how often the id came back after a PREPARE, since one last yielded its key
-     */
-    private record Report(StatementId id, long prepareCount, int futileRetryCount) {}
+    /** After a restart, requests in flight and the PREPAREs of other statements briefly look like futile retries. */
+    private static final long MIN_FUTILE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private final EventLoop loop;
     private final StatementCache statements;
     private final DriverKind driver;
-    private final LinkedHashMap<UUID, Report> reports = new LinkedHashMap<>();
+    private final UnpreparedReports reports;
+    private final @Nullable NodeJsPrepareGuard prepareGuard;
     private long prepareCount;
 
-    PreparedIds(StatementCache statements, DriverKind driver) {
+    PreparedIds(EventLoop loop, StatementCache statements, DriverKind driver) {
+        this.loop = loop;
         this.statements = statements;
         this.driver = driver;
+        reports = new UnpreparedReports(loop, driver != DriverKind.NODE_JS);
+        prepareGuard = driver == DriverKind.NODE_JS ? new NodeJsPrepareGuard(loop, statements, reports) : null;
     }
 
-    /** Returns the id with which to answer a PREPARE of the statement whose id is now currentId. */
-    StatementId selectAdvertisedId(StatementId currentId) {
+    /**
+     * Throws if the result of a PREPARE of statement would make the client encode values by the wrong types. Returns null
+     * if it may be sent now, or else a future after which the check has to be repeated.
+     */
+    @Nullable
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement) {
+        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement);
+    }
+
+    /** Writes the rest of the result of a PREPARE of statement. */
+    void writePrepared(CompiledStatement statement, ByteWriter output) {
         prepareCount++;
-        Report report = reports.computeIfPresent(currentId.key(), (_, last) -> new Report(last.id(), prepareCount, 0));
-        return report != null && (report.id().fieldVersion() == currentId.fieldVersion() || driver.isJava())
-                ? report.id()
-                : currentId;
+        StatementId id = driver == DriverKind.NODE_JS ? NodeJsPrepareGuard.createId(statement) : statement.id();
+        Report report = reports.findReport(id.key());
+        if (report != null) {
+            if (report.keepsId && (report.id.fieldVersion() == id.fieldVersion() || driver.encodesAllFields())) {
+                id = report.id;
+            }
+            if (id.equals(report.id)) {
+                report.futileRetryCount = 0;
+            }
+            report.wasPrepared = true;
+            report.prepareOutcome.complete(true);
+        }
+        // The Python driver stores the result columns under its old id even after an id mismatch.
+        boolean mayReplaceOtherColumns =
+                driver == DriverKind.PYTHON && !reports.isEmpty() && (report == null || !id.equals(report.id));
+        statement.writePrepared(output, id, id.equals(statement.id()) && !mayReplaceOtherColumns);
     }
 
-    /** Returns the current statement of id, or throws the error that makes the client prepare it. */
-    CompiledStatement requireStatement(StatementId id, boolean acceptsOutdatedColumns) {
+    /** Returns the current statement of id, or throws the error that makes the driver or the application prepare it. */
+    CompiledStatement requireStatement(StatementId id, boolean acceptsOutdatedColumns, boolean isInBatch) {
         CompiledStatement statement = statements.findPrepared(id.key());
+        if (statement == null && driver.retriesWithOldId(isInBatch) && statements.hasChangedTypes(id.key())) {
+            throw createChangedTypesError(driver);
+        }
         if (statement == null || (!acceptsOutdatedColumns && statement.id().resultVersion() != id.resultVersion())) {
             throw reportUnprepared(id, acceptsOutdatedColumns);
         }
@@ -64,33 +89,61 @@ final class PreparedIds {
 
     /** Throws unless values, in the order of the variables, cannot have lost a field that was added after id. */
     void checkFields(StatementId id, CompiledStatement statement, byte[] @Nullable [] values, boolean isInBatch) {
-        if (id.fieldVersion() == statement.id().fieldVersion() || driver.isJava()) {
+        if (id.fieldVersion() == statement.id().fieldVersion() || driver.encodesAllFields()) {
             return;
         }
         for (int index = 0; index < values.length; index++) {
             if (!UserType.hasAllFields(statement.variables().get(index).type(), values[index])) {
-                // This driver retries a batch as it was, although it has the new fields for the next one.
-                if (isInBatch && driver == DriverKind.NODE_JS && reports.remove(id.key()) != null) {
-                    throw CqlException.invalid("A field was added to the type of variable "
-                            + statement.variables().get(index).name() + "; send the batch again");
-                }
-                throw reportUnprepared(id, driver == DriverKind.NODE_JS);
+                throw reportMissingField(id, statement.variables().get(index).name(), isInBatch);
             }
         }
     }
 
-    private CqlException reportUnprepared(StatementId id, boolean keepsId) {
-        Report last = reports.remove(id.key());
-        int retryCount = last == null ? 0 : last.futileRetryCount() + (last.prepareCount() == prepareCount ? 0 : 1);
-        if (keepsId) {
-            reports.put(id.key(), new Report(id, prepareCount, retryCount));
-            if (reports.size() > MAX_UNPREPARED_ID_COUNT) {
-                reports.pollFirstEntry();
+    void close() {
+        reports.clear();
+    }
+
+    private CqlException reportMissingField(StatementId id, String variableName, boolean isInBatch) {
+        String cause = "A field was added to the type of variable " + variableName + "; ";
+        if (driver == DriverKind.NODE_JS) {
+            // This driver retries a batch as it was, although it has the new fields for the next one.
+            Report report = reports.findReport(id.key());
+            if (isInBatch
+                    && report != null
+                    && report.wasPrepared
+                    && report.schemaEpoch == statements.getSchemaEpoch()) {
+                return CqlException.invalid(cause + "send the batch again");
             }
+        } else if (driver.retriesWithOldId(isInBatch)) {
+            return CqlException.invalid(cause + getPrepareAdvice(driver));
         }
-        return driver == DriverKind.NODE_JS && retryCount >= MAX_FUTILE_RETRY_COUNT
-                ? CqlException.invalid("The types of the statement's bind variables have changed;"
-                        + " call client.metadata.clearPrepared() or restart the client")
-                : CqlException.unprepared(id.toBytes());
+        return reportUnprepared(id, false);
+    }
+
+    private CqlException reportUnprepared(StatementId id, boolean keepsId) {
+        Report report = reports.addReport(id, statements.getSchemaEpoch());
+        // The Node.js driver reads an id only when it has none.
+        report.keepsId = keepsId && driver != DriverKind.NODE_JS;
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        if (report.prepareCount != prepareCount && report.futileRetryCount++ == 0) {
+            report.firstFutileRetryNanos = nowNanos;
+        }
+        report.prepareCount = prepareCount;
+        if (report.futileRetryCount < MAX_FUTILE_RETRY_COUNT
+                || nowNanos - report.firstFutileRetryNanos < MIN_FUTILE_PERIOD_NANOS) {
+            return CqlException.unprepared(id.toBytes());
+        }
+        return createChangedTypesError(driver);
+    }
+
+    static CqlException createChangedTypesError(DriverKind driver) {
+        return CqlException.invalid(
+                "The types of the statement's bind variables have changed; " + getPrepareAdvice(driver));
+    }
+
+    private static String getPrepareAdvice(DriverKind driver) {
+        return driver == DriverKind.NODE_JS
+                ? "call client.metadata.clearPrepared() or restart the client"
+                : "prepare the statement again";
     }
 }

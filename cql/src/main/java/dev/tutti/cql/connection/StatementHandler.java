@@ -45,12 +45,16 @@ final class StatementHandler {
     private final DriverKind driver;
     private final PreparedIds preparedIds;
 
-    StatementHandler(NodeCqlService service, Session session, DriverKind driver) {
+    StatementHandler(NodeCqlService service, EventLoop loop, Session session, DriverKind driver) {
         this.service = service;
         this.session = session;
         this.driver = driver;
         statements = service.getStatements();
-        preparedIds = new PreparedIds(statements, driver);
+        preparedIds = new PreparedIds(loop, statements, driver);
+    }
+
+    void close() {
+        preparedIds.close();
     }
 
     /** Answers the request, now or later, whatever its body holds. */
@@ -94,7 +98,7 @@ final class StatementHandler {
 
     private void executePrepared(Request request, StatementId id, QueryOptions options) {
         CompiledStatement statement =
-                preparedIds.requireStatement(id, !options.skipsMetadata() || driver.prefersResultColumns());
+                preparedIds.requireStatement(id, !options.skipsMetadata() || driver.prefersResultColumns(), false);
         request.setOptions(options, id.resultVersion() == statement.id().resultVersion());
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
@@ -167,8 +171,12 @@ final class StatementHandler {
 
     private void prepare(Request request, String text, @Nullable String keyspaceName) {
         compile(request, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
-            StatementId id = preparedIds.selectAdvertisedId(statement.id());
-            statement.writePrepared(request.beginResult(ResultKind.PREPARED), id);
+            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement);
+            if (wait != null) {
+                request.continueAfter(wait, _ -> prepare(request, text, keyspaceName));
+                return;
+            }
+            preparedIds.writePrepared(statement, request.beginResult(ResultKind.PREPARED));
             request.complete();
         });
     }
@@ -186,7 +194,7 @@ final class StatementHandler {
         while (entries.size() < entryCount) {
             entries.add(readBatchEntry(body));
         }
-        QueryOptions options = QueryOptions.read(body);
+        QueryOptions options = QueryOptions.readForBatch(body);
         request.plan(planned -> executeBatch(planned, isLogged, entries, options));
     }
 
@@ -223,7 +231,7 @@ final class StatementHandler {
                 StatementId id = StatementId.read(body);
                 byte[] @Nullable [] values = QueryOptions.readValues(body, null);
                 yield new BatchEntry(0, () -> {
-                    CompiledStatement statement = preparedIds.requireStatement(id, true);
+                    CompiledStatement statement = preparedIds.requireStatement(id, true, true);
                     preparedIds.checkFields(id, statement, statement.bind(values, List.of()), true);
                     return () -> new BoundStatement(statement.plan(), values);
                 });

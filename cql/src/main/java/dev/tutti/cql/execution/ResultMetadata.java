@@ -1,6 +1,7 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.protocol.Wire;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ public final class ResultMetadata {
 
     private final int columnCount;
     private final byte[] encodedColumns;
+    private final int columnChecksum;
 
     private final long version;
 
@@ -24,6 +26,12 @@ public final class ResultMetadata {
         ColumnSpec.writeAll(columns, output);
         columnCount = columns.size();
         encodedColumns = output.toByteArray();
+        columnChecksum = Bytes.computeChecksum(encodedColumns, 0, encodedColumns.length);
+    }
+
+    /** Returns a checksum of the columns' names and types. */
+    public int getColumnChecksum() {
+        return columnChecksum;
     }
 
     public long getVersion() {

@@ -26,6 +26,7 @@ public final class Session {
     private Runnable peerReadListener = () -> {};
     private int inFlightCount;
     private boolean hasAccessedData;
+    private boolean readsColumnsOfEachPage;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -97,6 +98,15 @@ public final class Session {
 
     public void setRingView(RingView newRingView) {
         ringView = newRingView;
+    }
+
+    /** Returns whether the pages of one result may have different columns. */
+    public boolean readsColumnsOfEachPage() {
+        return readsColumnsOfEachPage;
+    }
+
+    public void setReadsColumnsOfEachPage(boolean newReadsColumnsOfEachPage) {
+        readsColumnsOfEachPage = newReadsColumnsOfEachPage;
     }
 
     public void setKeyspaceName(String newKeyspaceName) {

@@ -50,8 +50,20 @@ public record QueryOptions(
     private static final int VALUE_NAMES_FLAG = 0x40;
 
     public static QueryOptions read(ByteReader input) {
+        return readOptions(input, false);
+    }
+
+    public static QueryOptions readForBatch(ByteReader input) {
+        return readOptions(input, true);
+    }
+
+    private static QueryOptions readOptions(ByteReader input, boolean isBatch) {
         int consistencyCode = readConsistency(input);
         int flags = input.readUnsignedByte();
+        if (isBatch && (flags & ~(SERIAL_CONSISTENCY_FLAG | TIMESTAMP_FLAG)) != 0) {
+            throw CqlException.protocol("Invalid BATCH flags 0x" + Integer.toHexString(flags)
+                    + ": only a serial consistency level and a default timestamp are allowed");
+        }
         List<String> valueNames = (flags & VALUE_NAMES_FLAG) == 0 ? List.of() : new ArrayList<>();
         byte[] @Nullable [] values = (flags & VALUES_FLAG) == 0
                 ? NO_VALUES

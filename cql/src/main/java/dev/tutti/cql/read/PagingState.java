@@ -5,8 +5,10 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.cql.execution.ResultMetadata;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the next page of a SELECT starts. A forged state can only skip rows of the statement that it is sent with.
@@ -20,18 +22,25 @@ record PagingState(PartitionKey key, byte[] boundary, int partitionRowCount, int
         return boundary.length == 0;
     }
 
-    byte[] encode(Table table) {
+    /** The checksum of the result's columns follows the first checksum, where earlier releases stop reading. */
+    byte[] encode(Table table, ResultMetadata result) {
         var output = new ByteWriter()
                 .writeLong(table.getUuidHash())
                 .writeSizedBytes(key.bytes())
                 .writeSizedBytes(boundary)
                 .writeVarInt(partitionRowCount)
                 .writeVarInt(remainingRowCount);
-        return output.writeInt(Bytes.computeChecksum(output.array(), 0, output.length()))
-                .toByteArray();
+        appendChecksum(output);
+        appendChecksum(output.writeInt(result.getColumnChecksum()));
+        return output.toByteArray();
     }
 
-    static PagingState decode(byte[] encoded, Table table) {
+    private static void appendChecksum(ByteWriter output) {
+        output.writeInt(Bytes.computeChecksum(output.array(), 0, output.length()));
+    }
+
+    /** Throws unless encoded is from table and, if requiredResult is not null, from a page with the same columns. */
+    static PagingState decode(byte[] encoded, Table table, @Nullable ResultMetadata requiredResult) {
         try {
             var input = new ByteReader(encoded);
             long tableTag = input.readLong();
@@ -40,15 +49,29 @@ record PagingState(PartitionKey key, byte[] boundary, int partitionRowCount, int
                     input.readSizedBytes(),
                     input.readVarInt(),
                     input.readVarInt());
-            if (Bytes.computeChecksum(encoded, 0, input.position()) != input.readInt()) {
-                throw createInvalidError("its checksum does not match");
-            }
+            verifyChecksum(encoded, input);
+            // A schema change gives Invalid, because the Python driver closes its connection after a ProtocolError.
             if (tableTag != table.getUuidHash()) {
-                throw createInvalidError("it belongs to another table");
+                throw CqlException.invalid("The paging state belongs to another table, or " + table
+                        + " was created again; repeat the query from its first page");
+            }
+            if (input.remaining() > 0) {
+                int columnChecksum = input.readInt();
+                verifyChecksum(encoded, input);
+                if (requiredResult != null && columnChecksum != requiredResult.getColumnChecksum()) {
+                    throw CqlException.invalid("The selected columns of " + table
+                            + " have changed since the previous page; repeat the query from its first page");
+                }
             }
             return state;
         } catch (MalformedDataException exception) {
             throw createInvalidError(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static void verifyChecksum(byte[] encoded, ByteReader input) {
+        if (Bytes.computeChecksum(encoded, 0, input.position()) != input.readInt()) {
+            throw createInvalidError("its checksum does not match");
         }
     }
 

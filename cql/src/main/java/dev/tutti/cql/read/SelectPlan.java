@@ -114,7 +114,8 @@ final class SelectPlan implements Plan {
         PartitionStore store = systemContent == null ? new ReservingStore(request, sliceBytes) : systemContent;
 
         byte[] encodedState = request.getOptions().pagingState();
-        PagingState state = encodedState == null ? null : PagingState.decode(encodedState, table);
+        ResultMetadata requiredResult = request.getSession().readsColumnsOfEachPage() ? null : selection.metadata();
+        PagingState state = encodedState == null ? null : PagingState.decode(encodedState, table, requiredResult);
         int pageSize = request.getOptions().pageSize();
         if (ordering.sortColumnCount() > 0 && pageSize > 0 && pageSize < NO_LIMIT) {
             throw CqlException.invalid(

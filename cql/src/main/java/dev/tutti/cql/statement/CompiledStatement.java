@@ -50,14 +50,14 @@ public record CompiledStatement(
         return ordered;
     }
 
-    /** Writes the rest of a PREPARED result. Under any id but its own, the result columns are left out. */
-    public void writePrepared(ByteWriter output, StatementId advertisedId) {
+    /** Writes the rest of a PREPARED result. */
+    public void writePrepared(ByteWriter output, StatementId advertisedId, boolean includesResultColumns) {
         Wire.writeShortBytes(output, advertisedId.toBytes());
         output.writeInt(ColumnSpec.haveOneTable(variables) ? ColumnSpec.GLOBAL_TABLE_FLAG : 0)
                 .writeInt(variables.size())
                 .writeInt(partitionKeyIndexes.size());
         partitionKeyIndexes.forEach(output::writeShort);
         ColumnSpec.writeAll(variables, output);
-        (advertisedId.equals(id) ? plan.getResultMetadata() : ResultMetadata.NONE).writeTo(output, false, null);
+        (includesResultColumns ? plan.getResultMetadata() : ResultMetadata.NONE).writeTo(output, false, null);
     }
 }

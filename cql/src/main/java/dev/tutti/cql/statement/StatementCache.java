@@ -82,8 +82,27 @@ public final class StatementCache {
         if (statement == null || statement.schemaEpoch() == compiler.getSchemaEpoch()) {
             return statement;
         }
-        CompiledStatement recompiled = prepare(statement.text(), statement.keyspaceName());
+        CompiledStatement recompiled = recompile(statement);
         return recompiled.id().key().equals(key) ? recompiled : null;
+    }
+
+    /** Returns whether a statement was prepared under key, by any schema. */
+    public boolean containsPrepared(UUID key) {
+        return preparedStatements.asMap().containsKey(key);
+    }
+
+    /** Returns whether the statement of key is known, and its variables now have other types. */
+    public boolean hasChangedTypes(UUID key) {
+        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        return statement != null && !recompile(statement).id().key().equals(key);
+    }
+
+    private CompiledStatement recompile(CompiledStatement statement) {
+        return prepare(statement.text(), statement.keyspaceName());
+    }
+
+    public long getSchemaEpoch() {
+        return compiler.getSchemaEpoch();
     }
 
     /** Compiles a simple statement, or finds its plan, and binds the client's values or the statement's constants. */

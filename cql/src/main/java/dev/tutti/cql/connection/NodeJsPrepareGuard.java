@@ -1,0 +1,99 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.connection.UnpreparedReports.Report;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.statement.CompiledStatement;
+import dev.tutti.cql.statement.StatementCache;
+import dev.tutti.cql.statement.StatementId;
+import dev.tutti.cql.types.Values;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the variable types of a Node.js client equal to those of its id. After Unprepared, that driver keeps the id but
+ * encodes, for all nodes, by the types in the result of its next PREPARE. So that PREPARE is refused if its types differ.
+ * Confined to the connection's loop.
+ *
+ * <p>To match the PREPARE with an id that the node does not know, the driver's ids hold a checksum of the text in place
+ * of the result version, which it does not need: it always asks for a result's columns.
+ */
+final class NodeJsPrepareGuard {
+    /** The driver sends its PREPARE as soon as it reads Unprepared. */
+    private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final EventLoop loop;
+    private final StatementCache statements;
+    private final UnpreparedReports reports;
+
+    NodeJsPrepareGuard(EventLoop loop, StatementCache statements, UnpreparedReports reports) {
+        this.loop = loop;
+        this.statements = statements;
+        this.reports = reports;
+    }
+
+    /** The low half of the result version repeats bits of the key, which marks the high half as a text checksum. */
+    static StatementId createId(CompiledStatement statement) {
+        StatementId id = statement.id();
+        byte[] text = Values.ofText(statement.text());
+        long textChecksum = Bytes.computeChecksum(text, 0, text.length);
+        long marker = Integer.toUnsignedLong((int) id.key().getLeastSignificantBits());
+        return new StatementId(id.key(), (textChecksum << Integer.SIZE) | marker, id.fieldVersion());
+    }
+
+    private static boolean hasTextChecksum(StatementId id) {
+        return (int) id.resultVersion() == (int) id.key().getLeastSignificantBits();
+    }
+
+    private static int getTextChecksum(StatementId id) {
+        return (int) (id.resultVersion() >> Integer.SIZE);
+    }
+
+    /** See {@link PreparedIds#checkPrepare}. */
+    @Nullable
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement) {
+        StatementId currentId = createId(statement);
+        List<Report> pendingReports = reports.listPendingReports();
+        List<Report> conflicts = pendingReports.stream()
+                .filter(report -> isConflicting(report.id, currentId))
+                .toList();
+        if (!conflicts.isEmpty()) {
+            // The driver has one PREPARE in flight per text and connection, which all these requests wait for.
+            conflicts.forEach(report -> report.prepareOutcome.complete(false));
+            throw createRefusal();
+        }
+        if (reports.findReport(currentId.key()) != null) {
+            return null;
+        }
+        // An id from a release without text checksums may belong to this text, until another PREPARE yields its key.
+        List<Report> unmatchedReports = pendingReports.stream()
+                .filter(report -> !hasTextChecksum(report.id) && !statements.containsPrepared(report.id.key()))
+                .toList();
+        return unmatchedReports.isEmpty() ? null : waitForPrepares(unmatchedReports);
+    }
+
+    private static boolean isConflicting(StatementId reportedId, StatementId currentId) {
+        return reportedId.key().equals(currentId.key())
+                ? reportedId.fieldVersion() > currentId.fieldVersion()
+                : hasTextChecksum(reportedId) && getTextChecksum(reportedId) == getTextChecksum(currentId);
+    }
+
+    private CompletableFuture<Void> waitForPrepares(List<Report> unmatchedReports) {
+        List<CompletableFuture<Boolean>> outcomes =
+                unmatchedReports.stream().map(report -> report.prepareOutcome).toList();
+        loop.schedule(PREPARE_TIMEOUT_NANOS, () -> outcomes.forEach(outcome -> outcome.complete(false)));
+        return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
+                .thenRun(() -> {
+                    if (!outcomes.stream().allMatch(CompletableFuture::join)) {
+                        throw createRefusal();
+                    }
+                });
+    }
+
+    private static CqlException createRefusal() {
+        return PreparedIds.createChangedTypesError(DriverKind.NODE_JS);
+    }
+}
