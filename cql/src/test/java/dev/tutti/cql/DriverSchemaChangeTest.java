@@ -31,7 +31,7 @@ class DriverSchemaChangeTest {
     private static final String UPDATE_POINT = "UPDATE t SET p = ? WHERE k = 1";
     private static final String SELECT_ALL = "SELECT * FROM t";
 
-    private enum Driver {
+    enum Driver {
         JAVA_3("DataStax Java Driver", "3.11.5"),
         JAVA_4("Apache Cassandra Java Driver", "4.19.4"),
         NODE_JS("Apache Cassandra Node.js Driver", "4.10.0"),
@@ -191,7 +191,7 @@ class DriverSchemaChangeTest {
 
         operator.run("ALTER TABLE t ADD a text");
 
-        assertThat(client.selectPage(SELECT_ALL, 1, state).getMetadata().columnSpecs).hasSize(4);
+        assertThat(client.selectPage(SELECT_ALL, 1, state).getData().remove()).hasSize(4);
     }
 
     @Test

@@ -94,6 +94,17 @@ class TopologyEventTest {
     }
 
     @Test
+    void announcesANewRackEvenIfTokensStay() {
+        TestClient control = register("DataStax Python Driver", "3.25.0");
+        var expectedTokens = node.cluster.getMetadata().computeAdvertisedTokens();
+
+        node.applyChange(new RingChange.SetRack(getNodeId(2), "rack2b"));
+
+        assertThat(node.cluster.getMetadata().computeAdvertisedTokens()).isEqualTo(expectedTokens);
+        assertThat(receiveEvents(control)).containsExactly("REMOVED_NODE /10.0.0.4:9042");
+    }
+
+    @Test
     void sendsNoEventIfTokensStay() {
         TestClient control = register(JAVA_DRIVER, "4.19.4");
 

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 /**
  * How the system tables of one node differ between two epochs. A node with a new address is both removed and added.
  *
+ * @param hasChangedTokens also true if only a rack has changed, since drivers derive replicas from both
  * @param newestPeer the peer with the highest id in the later epoch
  */
 record RingDifference(
@@ -29,7 +30,7 @@ record RingDifference(
         return new RingDifference(
                 subtractNodes(previousNodes, nextNodes),
                 subtractNodes(nextNodes, previousNodes),
-                !nextTokens.equals(previousTokens),
+                !nextTokens.equals(previousTokens) || !listRacks(nextNodes).equals(listRacks(previousNodes)),
                 localNode,
                 nextNodes.reversed().stream()
                         .filter(node -> node.id() != localNode.id())
@@ -38,6 +39,10 @@ record RingDifference(
 
     boolean hasSameNodes() {
         return removedNodes.isEmpty() && addedNodes.isEmpty();
+    }
+
+    private static List<String> listRacks(List<NodeInfo> nodes) {
+        return nodes.stream().map(NodeInfo::rack).toList();
     }
 
     /** Returns the tokens by ascending node id. Like the system tables, it omits the nodes that have none. */
