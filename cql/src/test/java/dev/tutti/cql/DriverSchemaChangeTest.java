@@ -63,7 +63,9 @@ class DriverSchemaChangeTest {
 
         changeType("float");
 
-        assertThat(TestClient.formatError(client.call(batch))).startsWith("INVALID").contains("have changed");
+        assertThat(TestClient.formatError(client.call(batch)))
+                .startsWith("INVALID")
+                .contains("have changed");
     }
 
     @ParameterizedTest
@@ -103,7 +105,8 @@ class DriverSchemaChangeTest {
 
         assertUnprepared(client, outdated);
 
-        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER)))).contains("clearPrepared");
+        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
+                .contains("clearPrepared");
         assertThat(client.prepare(UPDATE_NUMBER).preparedQueryId).isNotEqualTo(outdated.preparedQueryId);
     }
 
@@ -115,7 +118,8 @@ class DriverSchemaChangeTest {
 
         assertUnprepared(client, outdated);
 
-        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER)))).contains("clearPrepared");
+        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
+                .contains("clearPrepared");
         assertThat(client.call(new Prepare(UPDATE_NUMBER))).isInstanceOf(Prepared.class);
     }
 
@@ -142,7 +146,8 @@ class DriverSchemaChangeTest {
 
         assertThat(client.call(new Execute(newerId, QueryOptions.DEFAULT))).isInstanceOf(Unprepared.class);
 
-        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_POINT)))).startsWith("INVALID");
+        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_POINT))))
+                .startsWith("INVALID");
     }
 
     @Test
@@ -161,12 +166,15 @@ class DriverSchemaChangeTest {
     @EnumSource(names = {"JAVA_3", "PYTHON"})
     void refusesAValueWithoutAnAddedFieldWithoutARetry(Driver driver) {
         TestClient client = connect(node.service, driver);
-        ByteBuffer point = ByteBuffer.allocate(8).putInt(Integer.BYTES).putInt(1).flip();
+        ByteBuffer point =
+                ByteBuffer.allocate(8).putInt(Integer.BYTES).putInt(1).flip();
         Batch batch = createBatch(client.prepare(UPDATE_POINT), point);
 
         operator.run("ALTER TYPE point ADD y int");
 
-        assertThat(TestClient.formatError(client.call(batch))).startsWith("INVALID").contains("A field was added");
+        assertThat(TestClient.formatError(client.call(batch)))
+                .startsWith("INVALID")
+                .contains("A field was added");
     }
 
     @ParameterizedTest
@@ -179,7 +187,9 @@ class DriverSchemaChangeTest {
         operator.run("ALTER TABLE t ADD a text", "ALTER TABLE t DROP v");
 
         var query = new Query(SELECT_ALL, TestClient.createOptions(TestClient.QUORUM, List.of(), 1, starState));
-        assertThat(TestClient.formatError(client.call(query))).startsWith("INVALID").contains("previous page");
+        assertThat(TestClient.formatError(client.call(query)))
+                .startsWith("INVALID")
+                .contains("previous page");
         assertThat(client.selectPage("SELECT k FROM t", 1, keyState).getData()).hasSize(1);
     }
 

@@ -81,9 +81,11 @@ class FramingTest {
         TestClient client = node.connect();
 
         // A header, an empty logged batch at ONE, the flags, and zeros for the parameter that a flag announces.
-        client.send(HexFormat.of().parseHex("040000010d0000000a" + "0000000001" + "%02x".formatted(flags) + "00000000"));
+        client.send(
+                HexFormat.of().parseHex("040000010d0000000a" + "0000000001" + "%02x".formatted(flags) + "00000000"));
 
-        assertThat(TestClient.formatError(client.receiveFrame().message)).startsWith("PROTOCOL_ERROR: Invalid BATCH flags");
+        assertThat(TestClient.formatError(client.receiveFrame().message))
+                .startsWith("PROTOCOL_ERROR: Invalid BATCH flags");
     }
 
     @Test

@@ -133,12 +133,17 @@ final class EventBroadcaster {
             objects.put(new SchemaObject(SchemaEvent.Target.KEYSPACE, keyspace.name(), ""), keyspace.replication());
             var types = new TypeGraph(metadata.getTypes(keyspace.id()));
             for (TypeMetadata type : types.sortByDependency()) {
-                objects.put(new SchemaObject(SchemaEvent.Target.TYPE, keyspace.name(), type.name()),
-                        List.of(type, types.collectTypes(type.fields().stream().map(TypeMetadata.Field::type).toList())));
+                objects.put(
+                        new SchemaObject(SchemaEvent.Target.TYPE, keyspace.name(), type.name()),
+                        List.of(
+                                type,
+                                types.collectTypes(type.fields().stream()
+                                        .map(TypeMetadata.Field::type)
+                                        .toList())));
             }
             for (TableMetadata table : metadata.getTables(keyspace.id())) {
-                List<TypeMetadata> usedTypes =
-                        types.collectTypes(table.columns().stream().map(ColumnMetadata::type).toList());
+                List<TypeMetadata> usedTypes = types.collectTypes(
+                        table.columns().stream().map(ColumnMetadata::type).toList());
                 objects.put(
                         new SchemaObject(SchemaEvent.Target.TABLE, keyspace.name(), table.name()),
                         List.of(table.uuid(), table.columns(), table.options(), usedTypes));

@@ -284,7 +284,8 @@ final class SelectExecution {
             int remainingCount = collector.getRowCountForLaterPages();
             var state = new PagingState(
                     read.command.key(), boundary == null ? Bytes.EMPTY : boundary, read.rowCount, remainingCount);
-            collector.respond(remainingCount == 0 ? null : state.encode(template.table(), collector.selection.metadata()));
+            collector.respond(
+                    remainingCount == 0 ? null : state.encode(template.table(), collector.selection.metadata()));
         } else {
             if (template.filter() != null) {
                 checkFilterTime();

@@ -1,0 +1,35 @@
+# Node.js stored values encoded by another type
+
+Found twice by a model-run test of CQL. After `int` was changed to `float` and back, writes of 5 stored 1084227584. With one node
+cut off during the change, they stored 7e-45, at QUORUM and through healthy nodes.
+
+## Cause
+
+The server took an id as proof of the types by which a client encodes. After `Unprepared`, the Node.js driver keeps its id, but
+takes the variable types of the next `PREPARE` result, for all nodes.
+
+## Fix
+
+That driver never gets such a result with other types, or with fewer fields than its id stands for.
+
+| The node | Answer |
+|---|---|
+| Has the id in its cache | `Invalid` at once |
+| Does not know the id | `Unprepared`, and `Invalid` to the `PREPARE` of the same text. The driver's ids hold a checksum of the text in place of the result version, which it never needs |
+| Does not know an id from b18cc03, which has no checksum | A `PREPARE` that yields another key waits until one yields this key, and gets `Invalid` if none does within 2 s |
+
+A table version in the id was rejected: it does not help when the id is current and the node is behind, and b18cc03 accepts no
+longer id, so sessions would not survive an upgrade or a rollback.
+
+The same reading found that the Python driver stores a `PREPARE` result's columns under its old id even after an id mismatch. It now
+gets no columns from a `PREPARE` that may be such a repeat.
+
+## Cost and limits
+
+While a client executes an outdated id from b18cc03 at a restarted node, its first `PREPARE` of another statement can fail too. For such
+an id the match relies on time: a client that stalls for 2 s just then, with another `PREPARE` in flight, can still take the new types.
+A client that took wrong types from b18cc03 keeps them until it restarts.
+
+## Test
+
+`DriverSchemaChangeTest`: `refusesAChangedTypeWithoutARetry`, `givesNodeJs...` and `givesPython...`.
