@@ -95,6 +95,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         var dataDirectory = DataDirectory.lock(fileSystem, configuration.node().dataDirectory());
         try {
             int shardCount = dataDirectory.resolveShardCount(configuration.node());
+            fileSystem.createStandbyFiles(dataDirectory.getPath());
             var server = new TuttiServer(
                     configuration.withOverrides(Map.of("shards", Integer.toString(shardCount))),
                     fileSystem,

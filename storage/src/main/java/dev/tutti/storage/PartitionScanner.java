@@ -20,6 +20,15 @@ public interface PartitionScanner extends AutoCloseable {
     /** Returns the current row, valid until the scanner moves. The caller must not move the cursor. */
     RowCursor getRow();
 
+    /**
+     * Makes the next methods stop on shadowed and unselected rows too, which bounds the work of each call. Call it before
+     * them, and test {@link #isRowSkipped} for every row.
+     */
+    void includeSkippedRows();
+
+    /** Returns whether the current row is not part of the result. Only its position and size may then be used. */
+    boolean isRowSkipped();
+
     /** Returns about the greatest size of one entry of a row list that the scanner returns. Does not block. */
     long getMaxEntryBytes();
 

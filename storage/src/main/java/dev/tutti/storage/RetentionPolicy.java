@@ -42,4 +42,12 @@ public interface RetentionPolicy {
      * be purged if its stamp, timestamp and expiry are at or below it.
      */
     long getPurgeHorizon(int tableId, int range);
+
+    /**
+     * Returns the present minus the grace period, or {@link #NONE}. It advances while a replica lags. A cell whose expiry is
+     * at or below it loses its value, and may then be purged like a tombstone.
+     */
+    default long getExpiryHorizon(int tableId) {
+        return NONE;
+    }
 }

@@ -33,6 +33,19 @@ public interface StorageEngine {
     /** Returns whether {@link #write} refuses all but deletions for lack of space. */
     boolean isDiskFull();
 
+    /**
+     * Returns whether the reserve of a full disk has space for deletions that a repair delivers.
+     *
+     * @param hasData whether cells come with them, which may take only half of the reserve
+     */
+    boolean admitsRepairedDeletions(boolean hasData);
+
+    /** Returns whether files that a lost manifest described wait for {@link #releaseQuarantinedFiles}. */
+    boolean hasQuarantinedFiles();
+
+    /** Deletes the shard's quarantined files, and the quarantined log once every shard has called this. */
+    void releaseQuarantinedFiles();
+
     /** Completes once all earlier writes and state changes are durable and visible; at once if none is pending. */
     CompletableFuture<Void> awaitDurable();
 

@@ -9,6 +9,11 @@ public final class PurgeTime {
 
     private PurgeTime() {}
 
+    /** Returns whether the atom is an expiring cell whose expiry is at or below timeMicros. */
+    public static boolean isExpiredAt(AtomCursor atom, long timeMicros) {
+        return atom.kind() == AtomKind.EXPIRING && TimeUnit.SECONDS.toMicros(atom.expirySeconds()) <= timeMicros;
+    }
+
     /** Returns the least purge horizon that allows purging the atom: the latest of its stamp, timestamp and expiry. */
     public static long compute(AtomCursor atom) {
         if (atom.kind() == AtomKind.PLAIN) {

@@ -24,6 +24,7 @@ final class FileFetcher {
     private final Purpose purpose;
     private final OpenedSession session;
     private final RowImporter importer;
+    private final SessionRenewer renewer;
     private int fileIndex;
     private long offset;
     private CompletableFuture<?> runningWrite = CompletableFuture.completedFuture(null);
@@ -31,7 +32,13 @@ final class FileFetcher {
     private long receivedBytes;
 
     FileFetcher(
-            TransferContext context, Endpoint source, Purpose purpose, OpenedSession session, RowImporter importer) {
+            TransferContext context,
+            Endpoint source,
+            Purpose purpose,
+            OpenedSession session,
+            RowImporter importer,
+            SessionRenewer renewer) {
+        this.renewer = renewer;
         this.context = context;
         this.source = source;
         this.purpose = purpose;
@@ -99,7 +106,10 @@ final class FileFetcher {
     }
 
     private CompletableFuture<Void> verifyFile(IncomingFile file) {
-        return Futures.repeatWhile(context.loop(), () -> context.runBlocking(purpose, file::verifyNext))
+        return Futures.repeatWhile(context.loop(), () -> {
+                    renewer.renewIfDue();
+                    return context.runBlocking(purpose, file::verifyNext);
+                })
                 .exceptionallyCompose(failure -> {
                     if (!(Futures.unwrap(failure) instanceof MalformedDataException malformed)) {
                         return CompletableFuture.failedFuture(failure);

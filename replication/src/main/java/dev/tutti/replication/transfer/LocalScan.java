@@ -18,6 +18,7 @@ public final class LocalScan {
     private LocalScan(PartitionScanner scanner, int sliceBytes) {
         this.scanner = scanner;
         this.sliceBytes = sliceBytes;
+        scanner.includeSkippedRows();
     }
 
     /** Fails with {@link StorageException} at a damaged block, which storage also reports. Call it on the shard's loop. */

@@ -53,7 +53,8 @@ final class LostRowCounter {
 
     private boolean mayBePurged(RowCursor row) {
         for (atom.reset(row); atom.next(); ) {
-            if (PurgeTime.compute(atom) > garbage.maxHorizonMicros()) {
+            if (PurgeTime.compute(atom) > garbage.maxHorizonMicros()
+                    && !PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros())) {
                 return false;
             }
         }

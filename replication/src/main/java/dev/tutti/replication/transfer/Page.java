@@ -15,6 +15,7 @@ final class Page {
     private final ScopedScanner scanner;
     private final int pageBytes;
     private final int rowsPerLeaf;
+    private final boolean mayBeEmpty;
     /** The rows, in the form of {@link RowBatch}. */
     private final ByteWriter partitions = new ByteWriter();
 
@@ -23,7 +24,9 @@ final class Page {
     private boolean hasRow;
     private int leafCount;
 
-    Page(ScopedScanner scanner, int pageBytes, Purpose purpose) {
+    /** @param mayBeEmpty whether a page ends where the scanner pauses, even without a row */
+    Page(ScopedScanner scanner, int pageBytes, Purpose purpose, boolean mayBeEmpty) {
+        this.mayBeEmpty = mayBeEmpty;
         this.scanner = scanner;
         this.pageBytes = pageBytes;
         rowsPerLeaf = purpose.getRowsPerLeaf();
@@ -31,25 +34,33 @@ final class Page {
 
     /** Replaces the rows by the following ones. A page ends inside a partition only at twice its usual size. */
     PageSummary readNext() throws StorageException {
-        if (!isStarted) {
+        if (!isStarted || scanner.isPaused()) {
             isStarted = true;
-            hasRow = scanner.next();
+            advanceScanner();
         }
         partitions.clear();
         rowHashes.clear();
-        while (hasRow && partitions.length() < pageBytes) {
+        while (isOnSelectedRow() && partitions.length() < pageBytes) {
             scanner.getPartitionKey().writeTo(partitions);
             int rowsFieldOffset = partitions.beginSizedBytes();
             do {
                 RowCursor row = scanner.getRow();
                 partitions.writeBytes(row.array(), row.rowOffset(), row.rowLength());
                 rowHashes.addLong(scanner.computeRowHash());
-                hasRow = scanner.next();
-            } while (hasRow && !scanner.isFirstRow() && partitions.length() < 2 * pageBytes);
+                advanceScanner();
+            } while (isOnSelectedRow() && !scanner.isFirstRow() && partitions.length() < 2 * pageBytes);
             partitions.endSizedBytes(rowsFieldOffset);
         }
         leafCount = Math.ceilDiv(rowHashes.size(), rowsPerLeaf);
         return new PageSummary(rowHashes.size(), sumLeaves(rowHashes, leafCount), getEnd());
+    }
+
+    private void advanceScanner() throws StorageException {
+        hasRow = mayBeEmpty ? scanner.nextRowOrPause() : scanner.next();
+    }
+
+    private boolean isOnSelectedRow() {
+        return hasRow && !scanner.isPaused();
     }
 
     int getSizeBytes() {

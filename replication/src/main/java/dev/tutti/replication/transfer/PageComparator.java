@@ -44,10 +44,14 @@ final class PageComparator {
     boolean hashRows(PageSummary summary, int maxBytes) throws StorageException {
         if (!isStarted) {
             isStarted = true;
-            hasRow = scanner.next();
+            hasRow = scanner.nextRowOrPause();
         }
         long endBytes = scannedBytes + maxBytes;
-        for (; hasRow && rowAllowance > 0 && isInPage(summary); hasRow = scanner.next()) {
+        for (; hasRow && rowAllowance > 0 && isInPage(summary); hasRow = scanner.nextRowOrPause()) {
+            if (scanner.isPaused()) {
+                hasRow = scanner.nextRowOrPause();
+                return true;
+            }
             if (scannedBytes >= endBytes) {
                 return true;
             }

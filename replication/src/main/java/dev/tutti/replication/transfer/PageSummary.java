@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * The Merkle leaves of the rows that a source holds ready to send. A row belongs to the leaf that its hash selects.
  *
  * @param leafSums the sum of the row hashes of each leaf; empty if the page has no row
- * @param end the first row of the next page, or null if this page is the last
+ * @param end where the next page begins, or null if this page is the last
  */
 public record PageSummary(
         int rowCount, long[] leafSums, @Nullable RowPosition end) {

@@ -1,6 +1,7 @@
 package dev.tutti.replication.transfer;
 
 import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowFragments;
@@ -11,6 +12,7 @@ import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
 import dev.tutti.storage.file.IncomingFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,10 @@ final class RowImporter implements WriteCallback {
     private final ImportGuard guard;
     private final boolean commitsAtOnce;
     private @Nullable Ingest ingest;
+
+    /** The last partition in ingest. Written by the slice that appends it. */
+    private @Nullable PartitionKey stagedKey;
+
     private long ingestBytes;
     private long receivedBytes;
     private long sourcePosition;
@@ -58,7 +64,7 @@ final class RowImporter implements WriteCallback {
         context.counters().receivedRowCount += batch.rowCount();
         receivedBytes += batch.sizeBytes();
         if (ingest == null && !commitsAtOnce && !endsInsidePartition && fitsLog(batch)) {
-            return writeToLog(batch.decompress());
+            return writeToLog(batch.decompress(), mayUseDiskReserve(receivedBytes));
         }
         checkDiskSpace();
         Ingest file = getIngest();
@@ -66,8 +72,50 @@ final class RowImporter implements WriteCallback {
         boolean isFull = !commitsAtOnce
                 && !endsInsidePartition
                 && ingestBytes >= context.settings().maxIngestBytes();
-        return context.runBlocking(scope.purpose(), () -> appendPartitions(file, batch))
+        return context.runBlocking(scope.purpose(), () -> appendPartitions(file, batch.decompress()))
                 .thenCompose(_ -> isFull ? commitFile() : CompletableFuture.completedFuture(null));
+    }
+
+    /** Returns whether the disk has no space for batch, but the transfer may bring deletions that free some. */
+    boolean isLimitedToDeletions(RowBatch batch) {
+        return context.storage().isDiskFull()
+                && !commitsAtOnce
+                && scope.purpose() != Purpose.FILL
+                && !mayUseDiskReserve(receivedBytes + batch.sizeBytes());
+    }
+
+    /** Logs whole partitions, in the disk's reserve if necessary. */
+    CompletableFuture<Void> logPartitions(List<Mutation> partitions, long batchPosition) {
+        sourcePosition = batchPosition;
+        return partitions.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : writeToLog(encodePartitions(partitions), true);
+    }
+
+    /** Stages rows for {@link #commitFile}, in the disk's reserve if necessary. */
+    CompletableFuture<?> stageRows(Mutation rows, long batchPosition) {
+        sourcePosition = batchPosition;
+        Ingest file = getIngest();
+        return context.runBlocking(scope.purpose(), () -> appendPartitions(file, encodePartitions(List.of(rows))));
+    }
+
+    /** Returns the last partition that is staged, or null. */
+    @Nullable
+    PartitionKey getStagedKey() {
+        return ingest == null ? null : stagedKey;
+    }
+
+    void abortFile() {
+        if (ingest != null) {
+            ingest.abort();
+            ingest = null;
+        }
+    }
+
+    private static ByteReader encodePartitions(List<Mutation> partitions) {
+        var output = new ByteWriter();
+        partitions.forEach(partition -> partition.writeTo(output));
+        return new ByteReader(output.array(), 0, output.length());
     }
 
     IncomingFile receiveFile(ShippedFile description) {
@@ -88,16 +136,16 @@ final class RowImporter implements WriteCallback {
     }
 
     private void checkDiskSpace() {
-        if (context.storage().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve())) {
+        if (context.storage().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve(receivedBytes))) {
             throw new TransferException("the disk is full");
         }
     }
 
     /** Reads must not fail on a full disk, but a large recovery would leave no space for deletions. */
-    private boolean mayUseDiskReserve() {
+    private boolean mayUseDiskReserve(long transferBytes) {
         return scope.purpose() == Purpose.READ_REPAIR
                 || (scope.purpose().isUrgent()
-                        && receivedBytes <= context.settings().maxLoggedBytes());
+                        && transferBytes <= context.settings().maxLoggedBytes());
     }
 
     /** Completes once every applied row is durable and visible. */
@@ -111,10 +159,7 @@ final class RowImporter implements WriteCallback {
 
     /** Drops what is staged. The future completes once no row of this transfer can still become visible. */
     CompletableFuture<Void> close() {
-        if (ingest != null) {
-            ingest.abort();
-            ingest = null;
-        }
+        abortFile();
         return context.storage().awaitDurable();
     }
 
@@ -132,7 +177,7 @@ final class RowImporter implements WriteCallback {
                         && receivedBytes <= context.settings().maxLoggedBytes());
     }
 
-    private CompletableFuture<Void> commitFile() {
+    CompletableFuture<Void> commitFile() {
         Ingest file = ingest;
         if (file == null) {
             return CompletableFuture.completedFuture(null);
@@ -146,31 +191,32 @@ final class RowImporter implements WriteCallback {
         });
     }
 
-    private static Ingest appendPartitions(Ingest file, RowBatch batch) throws IOException {
-        for (ByteReader input = batch.decompress(); input.hasRemaining(); ) {
+    private Ingest appendPartitions(Ingest file, ByteReader input) throws IOException {
+        while (input.hasRemaining()) {
             PartitionKey key = PartitionKey.readFrom(input);
+            stagedKey = key;
             int rowsLength = input.readVarInt();
             file.append(key, input.array(), input.skip(rowsLength), rowsLength);
         }
         return file;
     }
 
-    private CompletableFuture<Void> writeToLog(ByteReader input) {
+    private CompletableFuture<Void> writeToLog(ByteReader input, boolean usesReserve) {
         long deadlineNanos = getNowNanos() + context.settings().timeout().toNanos();
         return Futures.repeatWhile(
                 context.loop(),
-                () -> context.runOnLoop(scope.purpose(), () -> writeSlice(input, deadlineNanos))
+                () -> context.runOnLoop(scope.purpose(), () -> writeSlice(input, usesReserve, deadlineNanos))
                         .thenCompose(isOverloaded -> isOverloaded
                                 ? context.loop().delay(OVERLOAD_DELAY_NANOS).thenApply(_ -> true)
                                 : CompletableFuture.completedFuture(input.hasRemaining())));
     }
 
     /** Returns whether storage refused a write, which is then retried until deadlineNanos. */
-    private boolean writeSlice(ByteReader input, long deadlineNanos) {
+    private boolean writeSlice(ByteReader input, boolean usesReserve, long deadlineNanos) {
         guard.checkImport(sourcePosition);
         for (int count = 0; count < MAX_WRITES_PER_SLICE && (refusedWrite != null || input.hasRemaining()); count++) {
             Mutation mutation = refusedWrite != null ? refusedWrite : readMutation(input);
-            WriteAdmission admission = mayUseDiskReserve()
+            WriteAdmission admission = usesReserve
                     ? context.storage().writeUrgently(mutation, this)
                     : context.storage().write(mutation, this);
             if (admission == WriteAdmission.OVERLOADED && getNowNanos() - deadlineNanos < 0) {

@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the rows of a {@link TransferScope}, with a hash of each. The fragments of a large row count as rows,
@@ -23,6 +24,7 @@ import java.util.function.Predicate;
  */
 final class ScopedScanner implements AutoCloseable {
     private static final int FRAGMENTS_PER_PAGE = 16;
+    private static final int SKIPPED_PAGES_PER_PAUSE = 8;
 
     private final TransferScope scope;
     private final int rangeCount;
@@ -33,6 +35,9 @@ final class ScopedScanner implements AutoCloseable {
 
     private final SelectedRows selectedRows = new SelectedRows();
     private final MergedRows rows;
+    private final long maxSkippedBytes;
+    private long skippedBytes;
+    private boolean isPaused;
     private boolean isInPartition;
     private boolean isFirstRow;
     private boolean isExhausted;
@@ -50,6 +55,8 @@ final class ScopedScanner implements AutoCloseable {
         rangeCount = context.rangeCount();
         rows = new MergedRows(Math.ceilDiv(context.settings().pageBytes(), FRAGMENTS_PER_PAGE));
         lowestMinStamp = scope.getLowestMinStamp();
+        maxSkippedBytes = (long) SKIPPED_PAGES_PER_PAUSE * context.settings().pageBytes();
+        scanner.includeSkippedRows();
     }
 
     /** See {@link PartitionScanner#getMaxEntryBytes}. */
@@ -57,19 +64,50 @@ final class ScopedScanner implements AutoCloseable {
         return scanner.getMaxEntryBytes();
     }
 
-    /** Moves to the next row and returns whether there is one. */
+    /** Moves to the next row, however many rows it must skip, and returns whether there is one. */
     boolean next() throws StorageException {
-        isFirstRow = false;
+        while (nextRowOrPause()) {
+            if (!isPaused) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Like {@link #next}, but pauses on a skipped row after maxSkippedBytes of them, or twice that inside a partition. */
+    boolean nextRowOrPause() throws StorageException {
+        if (isPaused) {
+            isPaused = false;
+            beginRows();
+        } else {
+            isFirstRow = false;
+        }
         while (!isExhausted) {
             if (!isInPartition) {
                 enterNextPartition();
             } else if (nextRow()) {
+                return true;
+            } else if (selectedRows.isPauseDue) {
+                isPaused = true;
+                skippedBytes = 0;
                 return true;
             } else {
                 isInPartition = false;
             }
         }
         return false;
+    }
+
+    /** Returns whether the current row is outside the scope. Only its position may then be used. */
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    private void beginRows() {
+        selectedRows.isPauseDue = false;
+        selectedRows.fragmentedRowKey = null;
+        rows.begin(false);
+        rows.addSource(selectedRows);
     }
 
     private boolean nextRow() throws StorageException {
@@ -85,7 +123,7 @@ final class ScopedScanner implements AutoCloseable {
     }
 
     RowCursor getRow() {
-        return rows.getRow();
+        return isPaused ? scanner.getRow() : rows.getRow();
     }
 
     /** Returns whether the current row is the first selected one of its partition. */
@@ -114,22 +152,33 @@ final class ScopedScanner implements AutoCloseable {
         isExhausted = order > 0;
         isInPartition = order == 0;
         isFirstRow = true;
-        rows.begin(false);
-        rows.addSource(selectedRows);
+        beginRows();
         partitionHash = Bytes.computeHash(key.bytes()) + key.tableId();
         minStamp = scope.minStamps()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
     }
 
-    /** The selected atoms of the scanner's partition. */
+    /** The selected atoms of the scanner's partition, up to the next pause. */
     private final class SelectedRows implements RowIterator {
         private RowCursor row = new RowCursor();
+        private boolean isPauseDue;
+
+        /** The key of the last selected fragment. A pause within that row would change its fragments. */
+        private byte @Nullable [] fragmentedRowKey;
 
         @Override
         public boolean nextRow() {
             try {
                 while (scanner.nextRow()) {
-                    if (selectAtoms(scanner.getRow())) {
+                    RowCursor storedRow = scanner.getRow();
+                    if (!scanner.isRowSkipped() && selectAtoms(storedRow)) {
+                        fragmentedRowKey = storedRow.isFragment() ? storedRow.copyKey() : null;
                         return true;
+                    }
+                    skippedBytes += storedRow.rowLength();
+                    if (skippedBytes >= (isFirstRow ? 1 : 2) * maxSkippedBytes
+                            && (fragmentedRowKey == null || storedRow.compareKey(fragmentedRowKey) != 0)) {
+                        isPauseDue = true;
+                        return false;
                     }
                 }
                 return false;
@@ -159,6 +208,7 @@ final class ScopedScanner implements AutoCloseable {
 
     private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {
         return PurgeTime.compute(atom) <= garbage.horizonMicros()
+                || PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros())
                 || garbage.droppedColumnIds().contains(atom.columnId());
     }
 }

@@ -52,5 +52,8 @@ final class TransferProtocol {
     static final RpcMethod<CloseRequest, Boolean> CLOSE =
             new RpcMethod<>("transfer.close", CloseRequest.class, Boolean.class);
 
+    /** Restarts the idle timeout of the session with this id, and returns whether it exists. */
+    static final RpcMethod<Long, Boolean> RENEW = new RpcMethod<>("transfer.renew", Long.class, Boolean.class);
+
     private TransferProtocol() {}
 }

@@ -1,6 +1,7 @@
 package dev.tutti.replication.transfer;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
@@ -27,6 +28,8 @@ public final class TransferReceiver {
     private final long sessionId;
     private final TransferScope scope;
     private final RowImporter importer;
+    private final DeletionImporter deletions;
+    private final SessionRenewer renewer;
     private final FileFetcher files;
     private final TransferMemory memory;
     private final long receivedEntryBytes;
@@ -53,7 +56,9 @@ public final class TransferReceiver {
         memory = new TransferMemory(context, purpose, MemoryPool.TRANSFER_TARGET);
         receivedEntryBytes = RECEIVED_COPY_COUNT * session.maxEntryBytes();
         importer = new RowImporter(context, scope, guard, !session.files().isEmpty());
-        files = new FileFetcher(context, source, purpose, session, importer);
+        deletions = new DeletionImporter(context, importer);
+        renewer = new SessionRenewer(context, source, sessionId);
+        files = new FileFetcher(context, source, purpose, session, importer, renewer);
     }
 
     /** Applies rows that arrived without a session. The future completes like that of {@link #run}. */
@@ -75,7 +80,8 @@ public final class TransferReceiver {
                 .thenCompose(_ -> pullPages())
                 .thenCompose(_ -> runningImport)
                 .thenCompose(_ -> files.run())
-                .thenCompose(_ -> importer.finish());
+                .thenCompose(_ -> importer.finish())
+                .thenRun(deletions::checkNoRowRefused);
         return result.exceptionallyCompose(_ -> runningImport.exceptionally(_ -> null))
                 .thenCompose(_ -> {
                     memory.release();
@@ -84,6 +90,11 @@ public final class TransferReceiver {
                     var _ = context.rpc().call(source, TransferProtocol.CLOSE, request, getTimeoutNanos());
                     return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
                 });
+    }
+
+    /** Returns whether a full disk took only the deletions, so that the transfer fails at its end. */
+    public boolean hasRefusedRows() {
+        return deletions.hasRefusedRows();
     }
 
     /** Returns how many rows the source had in the pages so far. */
@@ -121,17 +132,25 @@ public final class TransferReceiver {
 
     private CompletableFuture<Boolean> pullPage(PageComparator comparator) {
         PageSummary page = summary;
-        if (page.rowCount() == 0) {
+        if (page.rowCount() == 0 && page.end() == null && pageIndex == 0) {
             return CompletableFuture.completedFuture(false);
         }
         sourceRowCount += page.rowCount();
-        comparator.beginPage(page);
-        return comparePage(comparator, page, pageIndex++)
+        return createPageRequest(comparator, page, pageIndex++)
                 .thenCompose(this::fetchRows)
                 .thenCompose(response -> runningImport.thenApply(_ -> startImport(page, response)));
     }
 
+    private CompletableFuture<PageRequest> createPageRequest(PageComparator comparator, PageSummary page, int index) {
+        if (page.rowCount() == 0) {
+            return CompletableFuture.completedFuture(new PageRequest(sessionId, index, Bytes.EMPTY, new long[0]));
+        }
+        comparator.beginPage(page);
+        return comparePage(comparator, page, index);
+    }
+
     private CompletableFuture<PageRequest> comparePage(PageComparator comparator, PageSummary page, int index) {
+        renewer.renewIfDue();
         int sliceBytes = 2 * context.settings().pageBytes();
         return context.runBlocking(
                         purpose,
@@ -174,7 +193,9 @@ public final class TransferReceiver {
         if (lostRows != null) {
             lostRows.countReceivedRows(response.rows(), page);
         }
-        runningImport = importer.apply(response.rows(), response.sourcePosition(), page.endsInsidePartition());
+        runningImport = deletions.isStarted() || importer.isLimitedToDeletions(response.rows())
+                ? deletions.apply(response.rows(), response.sourcePosition(), page.endsInsidePartition())
+                : importer.apply(response.rows(), response.sourcePosition(), page.endsInsidePartition());
         if (response.next() == null) {
             return false;
         }

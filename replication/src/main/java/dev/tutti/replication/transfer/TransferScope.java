@@ -29,8 +29,14 @@ public record TransferScope(
      *
      * @param watermark the lowest watermark of the ranges, from which horizonMicros follows
      * @param maxHorizonMicros the highest horizon of any of the ranges, under this or an earlier grace period
+     * @param maxExpiryMicros cells with an expiry at or below it are garbage at any stamp
      */
-    public record Garbage(long watermark, long horizonMicros, long maxHorizonMicros, List<Integer> droppedColumnIds) {}
+    public record Garbage(
+            long watermark,
+            long horizonMicros,
+            long maxHorizonMicros,
+            long maxExpiryMicros,
+            List<Integer> droppedColumnIds) {}
 
     public TransferScope withMinStamps(long[] newMinStamps) {
         return new TransferScope(purpose, tableIds, ranges, newMinStamps, partition, garbage);

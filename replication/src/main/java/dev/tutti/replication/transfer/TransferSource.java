@@ -26,6 +26,9 @@ public final class TransferSource {
     /** The minShippedBytes of a session that ships no file. */
     public static final long NO_SHIPPING = Long.MAX_VALUE;
 
+    /** Read repairs leave the other sessions to the catch-ups that make them unnecessary. */
+    private static final double MAX_READ_REPAIR_SESSION_SHARE = 0.75;
+
     /**
      * A session that a {@link TransferReceiver} can now pull.
      *
@@ -47,6 +50,7 @@ public final class TransferSource {
         context.rpc().register(TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
         context.rpc().register(TransferProtocol.FETCH_PART, (_, request) -> fetchPart(request));
         context.rpc().register(TransferProtocol.FETCH_FILE, (_, request) -> fetchFile(request));
+        context.rpc().register(TransferProtocol.RENEW, (_, sessionId) -> renewSession(sessionId));
         context.rpc().register(TransferProtocol.CLOSE, (_, request) -> close(request));
     }
 
@@ -54,28 +58,52 @@ public final class TransferSource {
      * Opens a session over at least everything that is visible now.
      *
      * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
+     * @param acceptsEmptyPages false if the receiver takes a page without rows for the last one
      * @param isValid checked after each page is read; false ends the session with a failure
      */
-    public CompletableFuture<OpenedSession> open(TransferScope scope, long minShippedBytes, BooleanSupplier isValid) {
+    public CompletableFuture<OpenedSession> open(
+            TransferScope scope, long minShippedBytes, boolean acceptsEmptyPages, BooleanSupplier isValid) {
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
-        return memory.reserveScan(scope, 0).thenCompose(_ -> openSession(scope, minShippedBytes, isValid, memory));
+        return memory.reserveScan(scope, 0)
+                .thenCompose(_ -> openSession(scope, minShippedBytes, acceptsEmptyPages, isValid, memory));
     }
 
     private CompletableFuture<OpenedSession> openSession(
-            TransferScope scope, long minShippedBytes, BooleanSupplier isValid, TransferMemory memory) {
+            TransferScope scope,
+            long minShippedBytes,
+            boolean acceptsEmptyPages,
+            BooleanSupplier isValid,
+            TransferMemory memory) {
         int maxSessionCount = context.settings().maxSessionCount();
-        if (sessions.size() >= maxSessionCount) {
+        if (sessions.size() >= maxSessionCount || (scope.purpose() == Purpose.READ_REPAIR && isAtReadRepairLimit())) {
             memory.release();
-            return CompletableFuture.failedFuture(
-                    new TransferException("the source already serves maxSessionCount=" + maxSessionCount));
+            return CompletableFuture.failedFuture(new TransferException(
+                    "the source has no session for " + scope.purpose() + " within maxSessionCount=" + maxSessionCount));
         }
-        var session = new Session(context.loop().getRandom().nextLong(), scope, minShippedBytes, isValid, memory);
+        var session = new Session(
+                context.loop().getRandom().nextLong(), scope, minShippedBytes, acceptsEmptyPages, isValid, memory);
         sessions.put(session.id, session);
         session.scheduleExpiry();
         return session.runSlice(session.page::readNext).thenApply(summary -> {
             session.recordPage(summary);
             return new OpenedSession(session.id, summary, session.getFiles(), session.scanner.getMaxEntryBytes());
         });
+    }
+
+    private boolean isAtReadRepairLimit() {
+        return sessions.values().stream()
+                        .filter(session -> session.purpose == Purpose.READ_REPAIR)
+                        .count()
+                >= Math.max(1, (int)
+                        (MAX_READ_REPAIR_SESSION_SHARE * context.settings().maxSessionCount()));
+    }
+
+    private CompletableFuture<Boolean> renewSession(long sessionId) {
+        Session session = sessions.get(sessionId);
+        if (session != null) {
+            session.scheduleExpiry();
+        }
+        return CompletableFuture.completedFuture(session != null);
     }
 
     private CompletableFuture<PageResponse> fetchPage(PageRequest request) {
@@ -134,7 +162,13 @@ public final class TransferSource {
         private int requestCount;
         private boolean hasNextPage;
 
-        Session(long id, TransferScope scope, long minShippedBytes, BooleanSupplier isValid, TransferMemory memory) {
+        Session(
+                long id,
+                TransferScope scope,
+                long minShippedBytes,
+                boolean acceptsEmptyPages,
+                BooleanSupplier isValid,
+                TransferMemory memory) {
             this.id = id;
             this.memory = memory;
             this.isValid = isValid;
@@ -146,7 +180,7 @@ public final class TransferSource {
             scanner = export == null
                     ? new ScopedScanner(context, scope)
                     : new ScopedScanner(context, scope, export.getScanner());
-            page = new Page(scanner, context.settings().pageBytes(), purpose);
+            page = new Page(scanner, context.settings().pageBytes(), purpose, acceptsEmptyPages);
         }
 
         CompletableFuture<PageResponse> fetchPage(PageRequest request) {

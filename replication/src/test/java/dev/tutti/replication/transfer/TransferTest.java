@@ -10,6 +10,8 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.BackgroundScheduler;
+import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
@@ -29,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -51,6 +54,8 @@ class TransferTest {
     private final TransferContext receiver = startShard("10.0.0.2");
     private final TransferSource source = new TransferSource(sender);
     private long minShippedBytes = TransferSource.NO_SHIPPING;
+    private boolean acceptsEmptyPages = true;
+    private Duration receiverSliceDelay = Duration.ZERO;
 
     TransferTest() {
         source.start();
@@ -254,6 +259,188 @@ class TransferTest {
         assertThat(hashRows(receiver)).hasSize(10);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsPageWithinDeletedRowsOnlyIfReceiverAcceptsEmptyPages(boolean isAccepted) {
+        acceptsEmptyPages = isAccepted;
+        writeRows(sender, 0, 5_000);
+        write(sender, List.of(createPartitionDelete(0, 20), createWrite(0, 2_500, 30), createWrite(0, 5_000, 30)));
+        // The tombstone is outside the scope, and must hide its rows nevertheless.
+        TransferScope scope = createScope(20, 20);
+
+        PageSummary firstPage = simulation.await(openSession(scope)).firstPage();
+        CompletableFuture<Void> pull = pull(scope, _ -> {});
+        simulation.runUntil(() -> {
+            assertThat(hashRows(receiver).size()).isIn(0, 2);
+            return pull.isDone();
+        });
+
+        assertThat(firstPage.rowCount()).isEqualTo(isAccepted ? 0 : 2);
+        assertThat(hashRows(receiver)).hasSize(2);
+        simulation.runFor(Duration.ofMillis(100));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(3);
+    }
+
+    @Test
+    void keepsSessionWhileReceiverSkipsItsDeletedRows() {
+        writeRows(receiver, 0, 10_000);
+        write(receiver, List.of(createPartitionDelete(0, 20)));
+        write(sender, List.of(createWrite(0, 10_000, 30)));
+        receiverSliceDelay = SETTINGS.timeout().dividedBy(2);
+
+        CompletableFuture<Void> pull = pull(ALL_ATOMS, _ -> {});
+        simulation.runFor(SETTINGS.timeout().multipliedBy(3));
+
+        assertThat(pull).as("a comparison in bounded slices").isNotDone();
+        simulation.await(pull);
+        assertThat(hashRows(receiver)).hasSize(2);
+    }
+
+    @Test
+    void keepsSessionWhileShippedFileIsVerified() {
+        minShippedBytes = 0;
+        var random = new Random(1);
+        for (int partition = 0; partition < 100; partition++) {
+            var value = new byte[100 << 10];
+            random.nextBytes(value);
+            write(sender, List.of(createWrite(partition, 0, 10, value)));
+        }
+        simulation.await(sender.storage().flush());
+        receiverSliceDelay = SETTINGS.timeout().multipliedBy(3).dividedBy(4);
+
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(100);
+        assertThat(receiver.counters().getReceivedRowCount()).isZero();
+    }
+
+    @Test
+    void reservesSessionForCatchUp() {
+        var readRepair =
+                new TransferScope(Purpose.READ_REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, null);
+        for (int count = 0; count < SETTINGS.maxSessionCount(); count++) {
+            simulation.runUntil(openSession(readRepair)::isDone);
+        }
+
+        assertThat(simulation.await(openSession(ALL_ATOMS)).firstPage().end()).isNull();
+    }
+
+    @Test
+    void appliesOnlyWholePartitionsWithDeletionsOnFullDisk() {
+        writePartitions(receiver, 1_000, _ -> true);
+        var expected = new ArrayList<Mutation>();
+        IntStream.range(0, 1_000).forEach(partition -> expected.add(createPartitionDelete(partition, 20)));
+        expected.add(createWrite(0, 1, 30));
+        write(sender, expected);
+        writeRows(sender, -1, 500);
+        write(sender, List.of(createDelete(-1, RowKeys.createRegularKey(new byte[] {1}), 20)));
+        List<Long> expectedHashes = hashRows(sender);
+        writePartitions(sender, 2_000, partition -> partition >= 1_000);
+        writeRows(sender, -2, 500);
+        fillReceiverDisk(200 << 20);
+
+        assertThatThrownBy(() -> simulation.await(pull(ALL_ATOMS, _ -> {}))).hasMessageContaining("DISK_FULL");
+
+        assertThat(hashRows(receiver)).isEqualTo(expectedHashes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 500})
+    void appliesNoTombstoneWithoutTheRowsOfItsPartitionInSecondHalfOfReserve(int rowCount) {
+        write(sender, List.of(createPartitionDelete(0, 5)));
+        List<Long> expectedHashes = hashRows(sender);
+        write(sender, List.of(createPartitionDelete(1, 5)));
+        writeRows(sender, 1, rowCount);
+        fillReceiverDisk(64 << 20);
+
+        assertThatThrownBy(() -> simulation.await(pull(ALL_ATOMS, _ -> {}))).hasMessageContaining("DISK_FULL");
+
+        assertThat(hashRows(receiver)).isEqualTo(expectedHashes);
+    }
+
+    @Test
+    void completesPullOfOnlyDeletionsOnFullDisk() {
+        write(
+                sender,
+                IntStream.range(0, 1_000)
+                        .mapToObj(partition -> createPartitionDelete(partition, 20))
+                        .toList());
+        fillReceiverDisk(64 << 20);
+
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+    }
+
+    @Test
+    void auditsNoCellThatExpiryHorizonMayHaveRemoved() {
+        var writer = new RowListWriter();
+        for (int expirySeconds = 1; expirySeconds <= 2; expirySeconds++) {
+            writer.beginRow(RowKeys.createRegularKey(new byte[] {(byte) expirySeconds}));
+            writer.writeCell(Atoms.FIRST_USER_COLUMN, null, 10, expirySeconds, new byte[1], 0, 1);
+            writer.endRow();
+        }
+        var mutation = new Mutation(createWrite(0, 0, 10).key(), writer.output().toByteArray());
+        mutation.assignStamp(10);
+        write(sender, List.of(mutation));
+        var garbage = new TransferScope.Garbage(20, 20, 20, 1_000_000, List.of());
+
+        simulation.await(pull(new TransferScope(Purpose.AUDIT, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, garbage), _ -> {}));
+
+        assertThat(receiver.counters().getReceivedRowCount()).isOne();
+    }
+
+    private void fillReceiverDisk(long freeBytes) {
+        disks.getLast().setCapacityBytes(disks.getLast().getUsedBytes() + freeBytes);
+        simulation.runUntil(receiver.storage()::isDiskFull);
+    }
+
+    private void writeRows(TransferContext shard, int partition, int rowCount) {
+        write(
+                shard,
+                IntStream.range(0, rowCount)
+                        .mapToObj(row -> createWrite(partition, row, 10))
+                        .toList());
+    }
+
+    private static Mutation createPartitionDelete(int partition, long stamp) {
+        return createDelete(partition, RowKeys.getPartitionTombstoneKey(), stamp);
+    }
+
+    private static Mutation createDelete(int partition, byte[] rowKey, long stamp) {
+        var writer = new RowListWriter();
+        writer.beginRow(rowKey);
+        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, stamp);
+        writer.endRow();
+        var mutation = new Mutation(
+                createWrite(partition, 0, stamp).key(), writer.output().toByteArray());
+        mutation.assignStamp(stamp);
+        return mutation;
+    }
+
+    private TransferContext delaySlices(TransferContext shard) {
+        if (receiverSliceDelay.isZero()) {
+            return shard;
+        }
+        var scheduler = new BackgroundScheduler() {
+            @Override
+            public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
+                return shard.loop()
+                        .delay(receiverSliceDelay.toNanos())
+                        .thenCompose(_ -> shard.scheduler().runBlocking(kind, slice));
+            }
+
+            @Override
+            public <T> CompletableFuture<T> runOnLoop(JobKind kind, Callable<T> slice) {
+                return shard.scheduler().runOnLoop(kind, slice);
+            }
+        };
+        return new TransferContext(
+                SETTINGS, shard.loop(), shard.rpc(), shard.storage(), scheduler, RANGE_COUNT, shard.counters());
+    }
+
     private void writeFileAndMemtable() {
         minShippedBytes = 0;
         writePartitions(sender, 10_000, _ -> true);
@@ -278,14 +465,14 @@ class TransferTest {
     }
 
     private CompletableFuture<TransferSource.OpenedSession> openSession(TransferScope scope) {
-        return Futures.callOn(sender.loop(), () -> source.open(scope, minShippedBytes, () -> true));
+        return Futures.callOn(sender.loop(), () -> source.open(scope, minShippedBytes, acceptsEmptyPages, () -> true));
     }
 
     private CompletableFuture<Void> pull(TransferScope scope, ImportGuard guard) {
         return openSession(scope)
                 .thenComposeAsync(
                         session -> new TransferReceiver(
-                                        receiver, sender.rpc().getLocalEndpoint(), scope, session, guard)
+                                        delaySlices(receiver), sender.rpc().getLocalEndpoint(), scope, session, guard)
                                 .run(),
                         receiver.loop());
     }

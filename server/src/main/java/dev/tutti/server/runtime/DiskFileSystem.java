@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.runtime.DiskFullException;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.IOException;
@@ -17,9 +18,34 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. */
 public final class DiskFileSystem implements FileSystem {
+    private volatile @Nullable StandbyFiles standbyFiles;
+
+    /** Lets {@link #replaceAtomically} work without free space within directory, which the caller has locked. */
+    public void createStandbyFiles(Path directory) throws IOException {
+        var files = new StandbyFiles(this, directory);
+        files.allocateFiles();
+        standbyFiles = files;
+    }
+
+    @Override
+    public void replaceAtomically(Path file, byte[] content) throws IOException {
+        StandbyFiles files = standbyFiles;
+        try {
+            FileSystem.super.replaceAtomically(file, content);
+        } catch (DiskFullException e) {
+            if (files == null || !files.tryReplace(file, content)) {
+                throw e;
+            }
+        }
+        if (files != null) {
+            files.allocateFiles();
+        }
+    }
+
     @Override
     public FileHandle open(Path file, Mode mode) throws IOException {
         FileChannel channel = switch (mode) {

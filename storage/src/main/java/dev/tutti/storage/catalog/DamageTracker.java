@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,14 +46,30 @@ public final class DamageTracker {
         lastSequence = report == null ? 0 : report.sequence();
     }
 
-    /** Returns a report that covers previous, if any, and new damage. */
+    /** Returns a report that covers previous, if any, and new damage of all tables. */
     public static DamageReport extendReport(
             @Nullable DamageReport previous, long sequence, BitSet ranges, boolean isStateLost, String description) {
+        return extendReport(previous, sequence, ranges, null, isStateLost, description);
+    }
+
+    private static DamageReport extendReport(
+            @Nullable DamageReport previous,
+            long sequence,
+            BitSet ranges,
+            @Nullable List<Integer> tableIds,
+            boolean isStateLost,
+            String description) {
         LOGGER.error("Storage is damaged in {} ranges: {}", ranges.cardinality(), description);
         BitSet allRanges = previous == null ? new BitSet() : previous.getRanges();
         allRanges.or(ranges);
         boolean isAnyStateLost = isStateLost || (previous != null && previous.isStateLost());
-        return new DamageReport(sequence, allRanges.toByteArray(), isAnyStateLost, description);
+        List<Integer> previousTableIds = previous == null ? List.of() : previous.tableIds();
+        List<Integer> allTableIds = tableIds == null || previousTableIds == null
+                ? null
+                : Stream.concat(previousTableIds.stream(), tableIds.stream())
+                        .distinct()
+                        .toList();
+        return new DamageReport(sequence, allRanges.toByteArray(), allTableIds, isAnyStateLost, description);
     }
 
     public static StorageException describeFailure(DamagedBlockException damage) {
@@ -88,8 +105,13 @@ public final class DamageTracker {
         if (!catalog.isLive(fileId) || !reportedBlocks.add(new BlockAddress(fileId, block.offset()))) {
             return;
         }
-        DamageReport newReport =
-                extendReport(report, ++lastSequence, damage.getRanges(), false, String.valueOf(damage.getMessage()));
+        DamageReport newReport = extendReport(
+                report,
+                ++lastSequence,
+                damage.getRanges(),
+                damage.getTableIds(),
+                false,
+                String.valueOf(damage.getMessage()));
         report = newReport;
         ranges = newReport.getRanges();
         var _ = catalog.edit(

@@ -11,6 +11,7 @@ import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.KeyPosition;
 import dev.tutti.storage.rows.KeySpan;
 import dev.tutti.storage.task.StorageTasks;
@@ -74,6 +75,7 @@ public final class CompactionPlanner {
     private final Path directory;
     private final Supplier<Set<Long>> pinnedFileIds;
     private final Set<Long> busyFileIds = new HashSet<>();
+    private final BudgetedAttempts budgetedAttempts = new BudgetedAttempts();
     private final List<CompletableFuture<Void>> fullCompactionRequests = new ArrayList<>();
     private final Queue<CompletableFuture<Void>> ingestWaiters = new ArrayDeque<>();
 
@@ -86,6 +88,7 @@ public final class CompactionPlanner {
     private boolean isReclaiming;
 
     private boolean isSurveyDue;
+    private boolean isDeletingFiles;
     private long maxGarbageFileId;
     private KeyPosition sweepPosition = KeySpan.ALL.start();
     private double purgeAllowanceBytes = MAX_PURGE_ALLOWANCE_BYTES;
@@ -157,7 +160,11 @@ public final class CompactionPlanner {
     private CompletableFuture<DiskSpace.Level> measureSpace() {
         long fileBytes = getFiles().getSizeBytes();
         long targetFileBytes = getTargetFileBytes();
-        return tasks.runNow(WorkClass.BACKGROUND, () -> space.measure(directory, fileBytes, targetFileBytes));
+        long memtableBytes = catalog.getView().memtables().stream()
+                .mapToLong(Memtable::getSizeBytes)
+                .sum();
+        return tasks.runNow(
+                WorkClass.BACKGROUND, () -> space.measure(directory, fileBytes, targetFileBytes, memtableBytes));
     }
 
     private void onTick() {
@@ -183,6 +190,10 @@ public final class CompactionPlanner {
                 : RunWriter.UNBOUNDED;
     }
 
+    public RetentionPolicy getPolicy() {
+        return compactor.captureRetention().policy();
+    }
+
     /** Call this when files were added. */
     public void onFilesAdded() {
         isSurveyDue = true;
@@ -191,15 +202,17 @@ public final class CompactionPlanner {
 
     /** Needs no compaction, and does not wait for one: nothing reads a dropped table. */
     private void deleteDroppedTables() {
-        RetentionPolicy policy = compactor.captureRetention().policy();
+        RetentionPolicy policy = getPolicy();
         List<Long> fileIds = getFiles().listAll().stream()
                 .filter(source -> source.getSpans().isEmpty()
                         || source.file().getSummary().tables().stream()
                                 .allMatch(table -> policy.isTableDropped(table.tableId())))
                 .map(source -> source.file().getId())
                 .toList();
-        if (!fileIds.isEmpty() && !tasks.isWaitingForSpace()) {
-            var _ = catalog.edit(List.of(), manifest -> manifest.removeFiles(Set.copyOf(fileIds)), () -> {});
+        if (!fileIds.isEmpty() && !isDeletingFiles) {
+            isDeletingFiles = true;
+            var _ = catalog.edit(
+                    List.of(), manifest -> manifest.removeFiles(Set.copyOf(fileIds)), () -> isDeletingFiles = false);
         }
     }
 
@@ -271,10 +284,14 @@ public final class CompactionPlanner {
         return fileIds;
     }
 
-    private long estimatePeakBytes(Compaction compaction) {
+    private Set<Long> collectRetainedIds() {
         var retainedIds = new HashSet<>(pinnedFileIds.get());
         retainedIds.addAll(linkedFileIds);
-        return compaction.estimatePeakBytes(getTargetFileBytes(), retainedIds);
+        return retainedIds;
+    }
+
+    private long estimatePeakBytes(Compaction compaction) {
+        return compaction.estimatePeakBytes(getTargetFileBytes(), collectRetainedIds());
     }
 
     private boolean isWorthSeparating(List<LiveFile> files) {
@@ -315,11 +332,18 @@ public final class CompactionPlanner {
 
     private void startFirstFeasible(List<SpaceSurvey.Proposal> proposals) {
         var currentFiles = new HashSet<>(getFiles().listAll());
-        for (SpaceSurvey.Proposal proposal : proposals) {
+        List<SpaceSurvey.Proposal> validProposals = proposals.stream()
+                .filter(proposal ->
+                        currentFiles.containsAll(proposal.compaction().inputs())
+                                && Collections.disjoint(
+                                        busyFileIds, proposal.compaction().collectInputIds()))
+                .toList();
+        if (space.getLevel().isFull() && tryStartWithBudget(validProposals)) {
+            return;
+        }
+        for (SpaceSurvey.Proposal proposal : validProposals) {
             Compaction compaction = proposal.compaction();
-            if (currentFiles.containsAll(compaction.inputs())
-                    && Collections.disjoint(busyFileIds, compaction.collectInputIds())
-                    && tryStart(compaction, () -> isReclaiming = false) != null) {
+            if (tryStart(compaction, () -> isReclaiming = false) != null) {
                 isReclaiming = true;
                 purgeAllowanceBytes -= proposal.urgency() < 1 ? compaction.estimateInputBytes() : 0;
                 sweepPosition = compaction.span().equals(KeySpan.ALL)
@@ -328,6 +352,30 @@ public final class CompactionPlanner {
                 return;
             }
         }
+    }
+
+    /** The estimate of a peak ignores what tombstones delete, so one that can never be reserved may still fit. */
+    private boolean tryStartWithBudget(List<SpaceSurvey.Proposal> proposals) {
+        Compaction compaction = budgetedAttempts.chooseCompaction(
+                proposals.stream()
+                        .map(SpaceSurvey.Proposal::compaction)
+                        .filter(candidate -> !space.canEverReserve(estimatePeakBytes(candidate))),
+                tickCount);
+        long budgetBytes = space.computeBudgetBytes();
+        if (compaction == null || budgetBytes <= 0 || !space.tryReserve(budgetBytes)) {
+            return false;
+        }
+        long startTick = tickCount;
+        isReclaiming = true;
+        var _ = startReserved(compaction, budgetBytes, new SpaceBudget(budgetBytes, collectRetainedIds()), () -> {
+            isReclaiming = false;
+            budgetedAttempts.recordAttempt(
+                    compaction,
+                    startTick,
+                    tickCount,
+                    LiveFile.collectIds(getFiles().listAll()));
+        });
+        return true;
     }
 
     private void startFullCompaction() {
@@ -358,9 +406,13 @@ public final class CompactionPlanner {
     /** Returns null if the disk lacks the space. */
     private @Nullable CompletableFuture<Void> tryStart(Compaction compaction, Runnable endListener) {
         long peakBytes = estimatePeakBytes(compaction);
-        if (!space.tryReserve(peakBytes)) {
-            return null;
-        }
+        return space.tryReserve(peakBytes)
+                ? startReserved(compaction, peakBytes, SpaceBudget.createUnlimited(), endListener)
+                : null;
+    }
+
+    private CompletableFuture<Void> startReserved(
+            Compaction compaction, long peakBytes, SpaceBudget budget, Runnable endListener) {
         Set<Long> inputIds = compaction.collectInputIds();
         long inputBytes = compaction.estimateInputBytes();
         LOGGER.debug(
@@ -377,7 +429,7 @@ public final class CompactionPlanner {
         busyFileIds.addAll(inputIds);
         runningCount++;
         runningBytes += inputBytes;
-        CompletableFuture<Void> result = compactor.run(compaction, this::getJobKind);
+        CompletableFuture<Void> result = compactor.run(compaction, budget, this::getJobKind);
         tasks.getLoop()
                 .requireSuccess(result.handleAsync(
                         (_, failure) -> {
@@ -401,7 +453,7 @@ public final class CompactionPlanner {
         if (!(failure instanceof IOException || failure instanceof DamagedBlockException)) {
             throw new IllegalStateException("compaction failed", failure);
         }
-        backoffTicks = FAILURE_BACKOFF_TICKS;
+        backoffTicks = failure instanceof SpaceBudget.ExceededException ? backoffTicks : FAILURE_BACKOFF_TICKS;
         if (!tasks.isStopped()) {
             LOGGER.warn("Compaction was abandoned: {}", failure.toString());
         }

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -110,8 +111,8 @@ public final class Compactor {
      *
      * @param kind returns how the scheduler treats the next slice
      */
-    CompletableFuture<Void> run(Compaction compaction, Supplier<JobKind> kind) {
-        var progress = new Progress(compaction, kind);
+    CompletableFuture<Void> run(Compaction compaction, SpaceBudget budget, Supplier<JobKind> kind) {
+        var progress = new Progress(compaction, budget, kind);
         EventLoop loop = tasks.getLoop();
         long memoryBytes = compaction.estimateMemoryBytes(settings.getMinFragmentBytes());
         return Futures.repeatWhile(
@@ -139,14 +140,18 @@ public final class Compactor {
 
     /** What remains of one compaction. */
     private final class Progress {
+        private final List<LiveFile> inputFiles;
         private final Set<Long> inputIds;
         private final long runId;
         private final long unrepairedRunId = drawRunId(tasks);
         private final boolean separatesUnrepaired;
         private final Supplier<JobKind> kind;
+        private final SpaceBudget budget;
         private KeySpan remainingSpan;
 
-        Progress(Compaction compaction, Supplier<JobKind> kind) {
+        Progress(Compaction compaction, SpaceBudget budget, Supplier<JobKind> kind) {
+            this.budget = budget;
+            inputFiles = compaction.inputs();
             this.kind = kind;
             inputIds = compaction.collectInputIds();
             runId = compaction.runId();
@@ -203,7 +208,13 @@ public final class Compactor {
                                             outputs,
                                             discardSequence,
                                             file -> mainWriter.hasWritten(file) ? runId : unrepairedRunId),
-                            () -> writtenBytes += SortedFile.sumSizes(outputs))
+                            () -> {
+                                writtenBytes += SortedFile.sumSizes(outputs);
+                                budget.recordStep(
+                                        SortedFile.sumSizes(outputs),
+                                        inputFiles,
+                                        catalog.getView().files());
+                            })
                     .thenApply(_ -> !remainingSpan.isEmpty());
         }
 
@@ -232,16 +243,19 @@ public final class Compactor {
                     .openScans(
                             selection.restrict(remainingSpan, selection.getRanges()), settings.getMinFragmentBytes());
             FileCutter cutter = createCutter(view, inputs, bytesByTableId);
+            LongSupplier outputBytes =
+                    () -> mainWriter.getFileBytes() + (unrepairedWriter == null ? 0 : unrepairedWriter.getFileBytes());
             return new RewriteJob(
                     new MergedPartitions(scans, settings.getMinFragmentBytes()),
-                    sink,
+                    (key, row) -> {
+                        sink.addRow(key, row);
+                        budget.checkStep(outputBytes.getAsLong());
+                    },
                     unrepairedWriter == null ? List.of(mainWriter) : List.of(mainWriter, unrepairedWriter),
-                    key -> {
-                        long outputBytes = mainWriter.getFileBytes()
-                                + (unrepairedWriter == null ? 0 : unrepairedWriter.getFileBytes());
-                        return cutter.findEnd(
-                                key, Math.max(outputBytes, LayerScan.sumReadBytes(scans) / MAX_READ_FILES_PER_STEP));
-                    });
+                    key -> cutter.findEnd(
+                            key,
+                            Math.max(
+                                    outputBytes.getAsLong(), LayerScan.sumReadBytes(scans) / MAX_READ_FILES_PER_STEP)));
         }
 
         /** Divides what remains into files of equal size, so that the last one is not tiny. */

@@ -29,6 +29,9 @@ public final class DiskSpace {
 
     private static final int SPARE_RELEASE_TICKS = 3;
 
+    /** Spare files grow more slowly than a memtable, so they start early. Only a nearly idle shard needs less than its limit. */
+    private static final int SPARE_BYTES_PER_MEMTABLE_BYTE = 16;
+
     private static final double MAX_MERGE_RATIO = 0.5;
     private static final double MIN_MERGE_RATIO = 0.02;
 
@@ -45,7 +48,7 @@ public final class DiskSpace {
      *
      * @param freeShare the space above the reserve over the size of the node's files
      */
-    public record Level(double freeShare, boolean isFull, boolean admitsDeletions) {
+    public record Level(double freeShare, boolean isFull, boolean admitsDeletions, boolean hasHalfOfReserve) {
 
         /** Returns whether reclaiming space comes before the latency of requests and the cost of repair. */
         boolean isScarce() {
@@ -73,14 +76,19 @@ public final class DiskSpace {
         }
     }
 
-    /** @param targetFileBytes see {@link FileCutter#computeFileBytes} */
-    private record Usage(long fileBytes, long targetFileBytes) {}
+    /**
+     * @param targetFileBytes see {@link FileCutter#computeFileBytes}
+     * @param maxMemtableBytes the most that the engine's memtables have held at once
+     */
+    private record Usage(long fileBytes, long targetFileBytes, long maxMemtableBytes) {}
 
     private final FileSystem fileSystem;
     private final Path directory;
     private final long minReserveBytes;
     private final long segmentBytes;
+    private final long memtableLimitBytes;
     private final SpareFiles spareFiles;
+    private final QuarantinedFiles quarantinedFiles;
     private final LinkedFiles linkedFiles = new LinkedFiles();
     private final AtomicBoolean isResizingSpare = new AtomicBoolean();
     private final Map<Path, Usage> usagesByDirectory = new HashMap<>();
@@ -90,14 +98,17 @@ public final class DiskSpace {
     private long compactionBytes;
     private int scarceTickCount;
     private boolean isReportedFull;
-    private volatile Level level = new Level(Double.POSITIVE_INFINITY, false, true);
+    private volatile Level level = new Level(Double.POSITIVE_INFINITY, false, true, true);
 
     /** @param directory holds the directories of the engines */
-    public DiskSpace(FileSystem fileSystem, Path directory, StorageSettings settings) {
+    public DiskSpace(
+            FileSystem fileSystem, Path directory, StorageSettings settings, QuarantinedFiles quarantinedFiles) {
+        this.quarantinedFiles = quarantinedFiles;
         this.fileSystem = fileSystem;
         this.directory = directory;
         minReserveBytes = settings.reservedDiskBytes();
         segmentBytes = settings.logSegmentBytes();
+        memtableLimitBytes = settings.memtableBytes();
         spareFiles = new SpareFiles(fileSystem, directory, settings.logSegmentBytes());
     }
 
@@ -105,15 +116,22 @@ public final class DiskSpace {
         return level;
     }
 
+    public QuarantinedFiles getQuarantinedFiles() {
+        return quarantinedFiles;
+    }
+
     LinkedFiles getLinkedFiles() {
         return linkedFiles;
     }
 
     /** Measures the free space for the engine in engineDirectory, whose files have fileBytes in all. Blocks. */
-    Level measure(Path engineDirectory, long fileBytes, long engineTargetFileBytes) throws IOException {
+    Level measure(Path engineDirectory, long fileBytes, long engineTargetFileBytes, long memtableBytes)
+            throws IOException {
         long newUsableBytes = fileSystem.getUsableBytes(directory);
         synchronized (this) {
-            usagesByDirectory.put(engineDirectory, new Usage(fileBytes, engineTargetFileBytes));
+            Usage previous = usagesByDirectory.get(engineDirectory);
+            long maxMemtableBytes = Math.max(memtableBytes, previous == null ? 0 : previous.maxMemtableBytes());
+            usagesByDirectory.put(engineDirectory, new Usage(fileBytes, engineTargetFileBytes, maxMemtableBytes));
             usableBytes = newUsableBytes;
             targetFileBytes = usagesByDirectory.values().stream()
                     .mapToLong(Usage::targetFileBytes)
@@ -127,10 +145,13 @@ public final class DiskSpace {
             long freeBytes = usableBytes - getReserveBytes();
             // Space that running compactions have taken from the reserve comes back, so it does not make the disk full.
             long borrowedBytes = level.isFull() ? 0 : Math.min(compactionBytes, RESERVED_FILE_COUNT * targetFileBytes);
+            // Nor do the spare files for flushes, which is what the reserve is for.
+            borrowedBytes += Math.clamp(spareFiles.getSizeBytes() - getMinSpareBytes(), 0, minReserveBytes / 2);
             setLevel(new Level(
                     (double) freeBytes / Math.max(1, nodeBytes),
                     freeBytes + borrowedBytes < 0,
-                    usableBytes > deletionFloorBytes + Math.max(0, compactionBytes - 2 * targetFileBytes)));
+                    usableBytes > deletionFloorBytes + Math.max(0, compactionBytes - 2 * targetFileBytes),
+                    usableBytes > getReserveBytes() / 2));
             return level;
         }
     }
@@ -143,6 +164,7 @@ public final class DiskSpace {
                     directory,
                     usableBytes,
                     getReserveBytes());
+            quarantinedFiles.logSizes();
         } else if (isReportedFull && !newLevel.isScarce()) {
             isReportedFull = false;
             LOGGER.info("The disk of {} has {} bytes free; it is no longer full", directory, usableBytes);
@@ -154,23 +176,34 @@ public final class DiskSpace {
         return minReserveBytes + RESERVED_FILE_COUNT * targetFileBytes;
     }
 
+    private long getMinSpareBytes() {
+        return SPARE_SEGMENT_COUNT * segmentBytes + Math.min(SPARE_FILE_COUNT * targetFileBytes, nodeBytes);
+    }
+
+    /** A deletion frees space only after it is flushed, together with all earlier writes. */
+    private long estimateFlushBytes() {
+        return usagesByDirectory.values().stream()
+                .mapToLong(Usage::maxMemtableBytes)
+                .map(bytes ->
+                        Math.clamp(SPARE_BYTES_PER_MEMTABLE_BYTE * bytes, bytes, Math.max(bytes, memtableLimitBytes)))
+                .sum();
+    }
+
     /** Grows or deletes the spare files. Each engine calls this once per maintenance interval, after measure. Blocks. */
     void adjustSpareFiles() {
         long spareBytes;
-        boolean mayGrow;
+        long maxGrowthBytes;
         synchronized (this) {
             scarceTickCount = level.isScarce() ? scarceTickCount + 1 : 0;
             // The delay lets a program that is filling the disk fail first, or it would take this space too.
             boolean isNeeded =
                     usableBytes < segmentBytes || scarceTickCount > SPARE_RELEASE_TICKS * usagesByDirectory.size();
-            spareBytes = isNeeded
-                    ? 0
-                    : SPARE_SEGMENT_COUNT * segmentBytes + Math.min(SPARE_FILE_COUNT * targetFileBytes, nodeBytes);
-            mayGrow = !level.isLimited() && usableBytes - getReserveBytes() > 2 * spareBytes;
+            spareBytes = isNeeded ? 0 : getMinSpareBytes() + estimateFlushBytes();
+            maxGrowthBytes = level.isLimited() ? 0 : usableBytes - getReserveBytes() - 2 * getMinSpareBytes();
         }
         if (isResizingSpare.compareAndSet(false, true)) {
             try {
-                spareFiles.resize(spareBytes, mayGrow);
+                spareFiles.resize(spareBytes, maxGrowthBytes);
             } catch (IOException e) {
                 LOGGER.warn("Cannot resize the spare files in {}: {}", directory, e.toString());
             } finally {
@@ -196,6 +229,12 @@ public final class DiskSpace {
     /** Returns whether there would be enough space if no other compaction were running. */
     synchronized boolean canEverReserve(long peakBytes) {
         return getAvailableBytes(peakBytes) >= peakBytes;
+    }
+
+    /** Returns the most that a compaction of unknown size should reserve. A quarter is left for deletions. */
+    synchronized long computeBudgetBytes() {
+        long smallBytes = Math.min(RESERVED_FILE_COUNT * targetFileBytes, getAvailableBytes(0) - compactionBytes);
+        return Math.max(smallBytes, getAvailableBytes(Long.MAX_VALUE) - compactionBytes) / 4 * 3;
     }
 
     private long getAvailableBytes(long peakBytes) {

@@ -64,7 +64,12 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
             double purgeableShare = mortalShare == 0
                     ? 0
                     : estimatePurgeableShare(table, sampleRanges(file, tableSpan, mortalRanges), retention);
-            purgeableBytes += file.estimateStoredBytes(table.mortalBytes()) * mortalShare * purgeableShare;
+            long expiredValueBytes =
+                    table.estimateExpiredValueBytes(retention.policy().getExpiryHorizon(tableId));
+            purgeableBytes += mortalShare
+                    * Math.max(
+                            file.estimateStoredBytes(table.mortalBytes()) * purgeableShare,
+                            file.estimateStoredBytes(expiredValueBytes));
             double bytes = file.estimateStoredBytes(table.rowBytes()) * share;
             tables.add(
                     details == null

@@ -7,6 +7,7 @@ import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.RetentionPolicy;
+import dev.tutti.storage.rows.ExpiredValueFilter;
 import dev.tutti.storage.rows.RowFilter;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -28,6 +29,7 @@ final class RetentionSink implements RowSink {
     private final RowSink mainWriter;
     private final @Nullable RowSink unrepairedWriter;
     private final RowFilter filter = new RowFilter();
+    private final ExpiredValueFilter valueFilter = new ExpiredValueFilter();
     private final Predicate<AtomCursor> belongsToMainFile = this::belongsToMainFile;
     private final Predicate<AtomCursor> isUnrepaired = this::isUnrepaired;
 
@@ -39,6 +41,7 @@ final class RetentionSink implements RowSink {
     private long watermark;
     private long repairedStamp;
     private long purgeHorizon;
+    private long expiryHorizon;
     private OptionalLong minOutsideTimestamp = OptionalLong.empty();
     private boolean hasUnrepairedAtom;
 
@@ -72,7 +75,7 @@ final class RetentionSink implements RowSink {
     private void writeAtoms(RowCursor row, Predicate<AtomCursor> isAccepted, RowSink writer) throws IOException {
         RowCursor accepted = filter.filterRow(row, isAccepted);
         if (accepted != null) {
-            writer.addRow(key, accepted);
+            writer.addRow(key, valueFilter.filterRow(accepted, expiryHorizon));
         }
     }
 
@@ -83,6 +86,7 @@ final class RetentionSink implements RowSink {
             watermark = retention.policy().getWatermark(newKey.tableId(), range);
             repairedStamp = retention.getRepairedStamp(newKey.tableId(), range);
             purgeHorizon = retention.getPurgeHorizon(newKey.tableId(), range);
+            expiryHorizon = retention.policy().getExpiryHorizon(newKey.tableId());
             droppedColumns.clear();
         }
         key = newKey;
@@ -111,7 +115,9 @@ final class RetentionSink implements RowSink {
     }
 
     private boolean isPurgeable(AtomCursor atom) {
-        long purgeTime = PurgeTime.compute(atom);
+        long purgeTime = PurgeTime.isExpiredAt(atom, expiryHorizon)
+                ? Math.max(atom.stamp(), atom.timestamp())
+                : PurgeTime.compute(atom);
         return purgeTime != PurgeTime.NEVER && purgeTime <= purgeHorizon && !mayShadowOutsideData(atom);
     }
 

@@ -72,9 +72,11 @@ public final class RewriteJob {
     private boolean runSlice() throws IOException {
         int copiedBytes = 0;
         while (copiedBytes < SLICE_BYTES) {
-            if (key != null && input.nextRow()) {
+            if (key != null && input.nextRowIncludingShadowed()) {
                 RowCursor row = input.getRow();
-                sink.addRow(key, row);
+                if (!input.isRowShadowed()) {
+                    sink.addRow(key, row);
+                }
                 copiedBytes += row.rowLength();
             } else {
                 key = input.nextPartition();

@@ -9,15 +9,17 @@ import java.util.stream.IntStream;
 
 /**
  * Files of zeros that are deleted when the disk runs out of space. If another program fills the disk, the node can then
- * still write manifests, tombstones and a compaction step, and so free space. Methods block; use it from one thread at a time.
+ * still write manifests, memtables, tombstones and a compaction step, and so free space. Methods block; use it from one thread at a time.
  */
 final class SpareFiles {
     private static final String NAME_PREFIX = "spare-";
     private static final int WRITE_BYTES = 1 << 20;
+    private static final int MAX_ADDED_FILE_COUNT = 3;
 
     private final FileSystem fileSystem;
     private final Path directory;
     private final int fileBytes;
+    private volatile long sizeBytes;
 
     SpareFiles(FileSystem fileSystem, Path directory, int fileBytes) {
         this.fileSystem = fileSystem;
@@ -25,8 +27,13 @@ final class SpareFiles {
         this.fileBytes = fileBytes;
     }
 
-    /** Deletes the files beyond targetBytes, and adds one if mayGrow and they are fewer. */
-    void resize(long targetBytes, boolean mayGrow) throws IOException {
+    /** Thread-safe; does not block. */
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Deletes the files beyond targetBytes, and adds a few if they are fewer, within about maxGrowthBytes. */
+    void resize(long targetBytes, long maxGrowthBytes) throws IOException {
         List<String> names = fileSystem.list(directory).stream()
                 .filter(name -> name.startsWith(NAME_PREFIX))
                 .toList();
@@ -34,13 +41,17 @@ final class SpareFiles {
         for (int index = names.size() - 1; index >= targetCount; index--) {
             fileSystem.delete(directory.resolve(names.get(index)));
         }
-        if (mayGrow && names.size() < targetCount) {
-            IntStream indexes = IntStream.iterate(0, index -> index + 1);
-            writeFile(directory.resolve(indexes.mapToObj(index -> NAME_PREFIX + index)
-                    .filter(name -> !names.contains(name))
-                    .findFirst()
-                    .orElseThrow()));
+        int maxAddedCount = Math.clamp(Math.ceilDiv(maxGrowthBytes, fileBytes), 0, MAX_ADDED_FILE_COUNT);
+        long fileCount = Math.min(targetCount, names.size() + maxAddedCount);
+        List<String> addedNames = IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> NAME_PREFIX + index)
+                .filter(name -> !names.contains(name))
+                .limit(Math.max(0, fileCount - names.size()))
+                .toList();
+        for (String name : addedNames) {
+            writeFile(directory.resolve(name));
         }
+        sizeBytes = fileCount * fileBytes;
     }
 
     private void writeFile(Path file) throws IOException {

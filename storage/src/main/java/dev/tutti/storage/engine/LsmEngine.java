@@ -24,6 +24,7 @@ import dev.tutti.storage.catalog.ManifestFile;
 import dev.tutti.storage.compaction.CompactionPlanner;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.compaction.DiskSpace;
+import dev.tutti.storage.compaction.QuarantinedFiles;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
@@ -41,6 +42,7 @@ import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
@@ -59,6 +61,7 @@ public final class LsmEngine implements StorageEngine {
 
     private final StorageSettings settings;
     private final DiskSpace space;
+    private final Path directory;
     private final FileStore store;
     private final StorageTasks tasks;
     private final Catalog catalog;
@@ -93,6 +96,7 @@ public final class LsmEngine implements StorageEngine {
         this.settings = settings;
         this.space = space;
         ManifestFile manifestFile = recovered.manifestFile();
+        directory = manifestFile.directory();
         int rangeCount = settings.rangeCount();
         store = recovered.store();
         recoveredPosition = recovered.endPosition();
@@ -195,6 +199,22 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public boolean isDiskFull() {
         return space.getLevel().isFull() || isWaitingForSpace();
+    }
+
+    @Override
+    public boolean admitsRepairedDeletions(boolean hasData) {
+        return canUseReserve() && (!hasData || space.getLevel().hasHalfOfReserve());
+    }
+
+    @Override
+    public boolean hasQuarantinedFiles() {
+        return space.getQuarantinedFiles().isRetainedBy(directory);
+    }
+
+    @Override
+    public void releaseQuarantinedFiles() {
+        QuarantinedFiles files = space.getQuarantinedFiles();
+        tasks.runCleanup(() -> files.releaseFiles(directory));
     }
 
     private boolean isWaitingForSpace() {

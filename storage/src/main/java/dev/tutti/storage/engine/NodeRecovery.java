@@ -4,6 +4,7 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.catalog.ManifestFile;
+import dev.tutti.storage.compaction.QuarantinedFiles;
 import dev.tutti.storage.log.LogLayout;
 import dev.tutti.storage.log.RecoveredLog;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * interrupted by a crash. Methods block.
  */
 final class NodeRecovery {
-    record Result(RecoveredLog log, List<Recovery.Result> shards) {}
+    record Result(RecoveredLog log, List<Recovery.Result> shards, QuarantinedFiles quarantinedFiles) {}
 
     private final Path directory;
     private final Path logDirectory;
@@ -79,7 +80,10 @@ final class NodeRecovery {
                 LogLayout.listSegments(fileSystem, logDirectory),
                 endPosition,
                 shards.stream().anyMatch(Recovery::endsWithRecords));
-        return new Result(log, results);
+        List<Path> shardDirectories = results.stream()
+                .map(result -> result.manifestFile().directory())
+                .toList();
+        return new Result(log, results, new QuarantinedFiles(fileSystem, logDirectory, shardDirectories));
     }
 
     private Manifest.@Nullable Layout findSharedLayout() throws IOException {

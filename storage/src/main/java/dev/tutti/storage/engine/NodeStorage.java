@@ -97,7 +97,7 @@ public record NodeStorage(
                 .mapToLong(shard -> shard.manifest().checkpoint().logPosition())
                 .toArray();
         var nodeLog = new NodeLog(log.loop(), log.scheduler(), fileSystem, settings, recovered.log(), replayPositions);
-        var space = new DiskSpace(fileSystem, directory, settings);
+        var space = new DiskSpace(fileSystem, directory, settings, recovered.quarantinedFiles());
         return callOnShards(shard -> CompletableFuture.completedFuture(new LsmEngine(
                 shards.get(shard), settings, nodeLog, space, recovered.shards().get(shard))));
     }

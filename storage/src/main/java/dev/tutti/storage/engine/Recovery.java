@@ -8,6 +8,7 @@ import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.catalog.Manifest.FileEntry;
 import dev.tutti.storage.catalog.ManifestFile;
+import dev.tutti.storage.compaction.QuarantinedFiles;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.log.FramePayload;
@@ -43,9 +44,6 @@ final class Recovery {
             Memtable memtable,
             SortedMap<String, byte[]> state,
             long endPosition) {}
-
-    /** Files that a lost manifest described are kept under this prefix, for an operator to salvage or delete. */
-    private static final String QUARANTINE_PREFIX = "quarantined-";
 
     private final ManifestFile manifestFile;
     private final FileSystem fileSystem;
@@ -170,7 +168,8 @@ final class Recovery {
         quarantineFiles(fileSystem, directory);
         boolean isLost = hasLog
                 || fileSystem.list(directory).stream()
-                        .anyMatch(name -> name.equals(ManifestFile.NAME) || name.startsWith(QUARANTINE_PREFIX));
+                        .anyMatch(name ->
+                                name.equals(ManifestFile.NAME) || name.startsWith(QuarantinedFiles.NAME_PREFIX));
         return isLost ? addDamage(empty, true, "the manifest of " + directory + " is missing or corrupt") : empty;
     }
 
@@ -178,7 +177,7 @@ final class Recovery {
         for (String name : fileSystem.list(directory)) {
             if (FileStore.parseFileId(name).isPresent()
                     || LogLayout.parseSegment(name).isPresent()) {
-                fileSystem.rename(directory.resolve(name), directory.resolve(QUARANTINE_PREFIX + name));
+                fileSystem.rename(directory.resolve(name), directory.resolve(QuarantinedFiles.NAME_PREFIX + name));
             }
         }
         fileSystem.syncDirectory(directory);

@@ -3,12 +3,14 @@ package dev.tutti.storage.engine;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.compaction.CompactionPlanner;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.compaction.RewriteJob;
+import dev.tutti.storage.compaction.RowSink;
 import dev.tutti.storage.compaction.RunWriter;
 import dev.tutti.storage.file.FileOptions;
 import dev.tutti.storage.file.FileStore;
@@ -246,7 +248,13 @@ final class WriteService implements ShardLog.Applier {
         var rows = new MergedPartitions(
                 List.of(flushed.scan(KeySelection.selectTables(null, settings.rangeCount()))),
                 settings.getMinFragmentBytes());
-        return new RewriteJob(rows, writer, List.of(writer)).run(tasks, () -> JobKind.FLUSH);
+        RetentionPolicy policy = tasks.isWaitingForSpace() ? planner.get().getPolicy() : RetentionPolicy.RETAIN_ALL;
+        RowSink sink = (key, row) -> {
+            if (!policy.isTableDropped(key.tableId())) {
+                writer.addRow(key, row);
+            }
+        };
+        return new RewriteJob(rows, sink, List.of(writer)).run(tasks, () -> JobKind.FLUSH);
     }
 
     private void finishFlush(List<SortedFile> files, Manifest.Checkpoint checkpoint) {

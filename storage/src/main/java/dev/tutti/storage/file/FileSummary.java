@@ -32,6 +32,9 @@ public record FileSummary(
             long deletedRowCount,
             byte[] mortalRangeBits) {}
 
+    /** The values of expiring cells: their uncompressed size, and the extremes of their expiry in microseconds. */
+    public record ExpiringValues(long sizeBytes, long minExpiry, long maxExpiry) {}
+
     /**
      * One table's share. A <i>mortal</i> row holds a tombstone or an expiring cell.
      *
@@ -41,6 +44,7 @@ public record FileSummary(
      * @param maxPurgeTime the least purge horizon at which every tombstone and expiring cell can be purged
      * @param expiringRowCount the mortal rows without a tombstone; zero in files from before it was recorded
      * @param minExpiringPurgeTime the least purge time in those rows
+     * @param expiringValues null in files from before it was recorded
      * @param details null in files of format version 1
      */
     public record TableSummary(
@@ -53,6 +57,7 @@ public record FileSummary(
             long maxPurgeTime,
             long expiringRowCount,
             long minExpiringPurgeTime,
+            @Nullable ExpiringValues expiringValues,
             @Nullable TableDetails details) {
         /** Returns an upper bound of the timestamps. */
         public long getMaxTimestamp() {
@@ -69,21 +74,33 @@ public record FileSummary(
         }
         /** Estimates the share of mortalBytes that may be purged at purgeHorizon. */
         public double estimatePurgeableShare(long purgeHorizon) {
-            return estimateShareUpTo(purgeHorizon, minPurgeTime);
+            return estimateShareUpTo(purgeHorizon, minPurgeTime, maxPurgeTime);
+        }
+
+        /** Estimates the part of rowBytes that values with an expiry at or below expiryHorizon take. */
+        public long estimateExpiredValueBytes(long expiryHorizon) {
+            ExpiringValues values = expiringValues != null
+                    ? expiringValues
+                    : new ExpiringValues(
+                            mortalBytes / Math.max(1, mortalRowCount) * expiringRowCount,
+                            minExpiringPurgeTime,
+                            maxPurgeTime);
+            return (long)
+                    (values.sizeBytes() * estimateShareUpTo(expiryHorizon, values.minExpiry(), values.maxExpiry()));
         }
 
         /** Estimates the number of rows that hold a tombstone, or a cell that has expired by wallMicros. */
         public long estimateDeadRowCount(long wallMicros) {
-            double unexpiredShare = 1 - estimateShareUpTo(wallMicros, minExpiringPurgeTime);
+            double unexpiredShare = 1 - estimateShareUpTo(wallMicros, minExpiringPurgeTime, maxPurgeTime);
             return mortalRowCount - Math.round(expiringRowCount * unexpiredShare);
         }
 
-        /** Assumes that purge times are spread evenly from minTime to maxPurgeTime. */
-        private double estimateShareUpTo(long time, long minTime) {
+        /** Assumes that times are spread evenly from minTime to maxTime. */
+        private static double estimateShareUpTo(long time, long minTime, long maxTime) {
             if (time < minTime) {
                 return 0;
             }
-            return time >= maxPurgeTime ? 1 : (1.0 + time - minTime) / (1.0 + maxPurgeTime - minTime);
+            return time >= maxTime ? 1 : (1.0 + time - minTime) / (1.0 + maxTime - minTime);
         }
     }
 }

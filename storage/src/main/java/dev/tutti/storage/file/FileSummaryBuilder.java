@@ -11,6 +11,8 @@ import dev.tutti.storage.file.FileSummary.TableSummary;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.TimeUnit;
 
 /** Accumulates a {@link FileSummary} from rows in file order. */
 final class FileSummaryBuilder {
@@ -42,6 +44,8 @@ final class FileSummaryBuilder {
     private long maxPurgeTime;
     private long expiringRowCount;
     private long minExpiringPurgeTime;
+    private long expiringValueBytes;
+    private LongSummaryStatistics valueExpiries = new LongSummaryStatistics();
 
     FileSummaryBuilder(int rangeCount) {
         this.rangeCount = rangeCount;
@@ -76,6 +80,10 @@ final class FileSummaryBuilder {
                 hasPlainCell = true;
             } else {
                 mortalAtomBytes += ATOM_OVERHEAD_BYTES + Math.max(0, atom.pathLength()) + atom.valueLength();
+                if (atom.valueLength() > 0) {
+                    expiringValueBytes += atom.valueLength();
+                    valueExpiries.accept(TimeUnit.SECONDS.toMicros(atom.expirySeconds()));
+                }
                 hasTombstone |= atom.isTombstone();
                 minRowPurgeTime = Math.min(minRowPurgeTime, purgeTime);
                 maxPurgeTime = Math.max(maxPurgeTime, purgeTime);
@@ -118,6 +126,7 @@ final class FileSummaryBuilder {
                     maxPurgeTime,
                     expiringRowCount,
                     minExpiringPurgeTime,
+                    new FileSummary.ExpiringValues(expiringValueBytes, valueExpiries.getMin(), valueExpiries.getMax()),
                     new TableDetails(
                             firstToken,
                             lastToken,
@@ -141,6 +150,8 @@ final class FileSummaryBuilder {
         minPurgeTime = PurgeTime.NEVER;
         maxPurgeTime = Long.MIN_VALUE;
         expiringRowCount = 0;
+        expiringValueBytes = 0;
+        valueExpiries = new LongSummaryStatistics();
         minExpiringPurgeTime = PurgeTime.NEVER;
     }
 }

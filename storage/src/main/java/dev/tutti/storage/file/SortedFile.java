@@ -210,6 +210,10 @@ public final class SortedFile {
         String message = "block at offset " + offset + " of " + store.getPath(id) + " is unreadable: " + cause;
         var block = new DamagedBlock(
                 offset, blockStart.tableId(), blockStart.token(), index.getTableId(entry), index.getToken(entry), true);
-        return new DamagedBlockException(message, id, block, affectedRanges, cause);
+        List<Integer> tableIds = summary.tables().stream()
+                .map(FileSummary.TableSummary::tableId)
+                .filter(tableId -> tableId >= block.firstTableId() && tableId <= block.lastTableId())
+                .toList();
+        return new DamagedBlockException(message, id, block, affectedRanges, tableIds, cause);
     }
 }

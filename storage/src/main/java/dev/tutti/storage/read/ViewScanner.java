@@ -40,6 +40,8 @@ final class ViewScanner implements PartitionScanner {
     private @Nullable RowCursor row;
 
     private boolean isBeforeFirstRow;
+    private boolean includesSkippedRows;
+    private boolean isRowSkipped;
     private boolean isClosed;
 
     /**
@@ -98,15 +100,28 @@ final class ViewScanner implements PartitionScanner {
     }
 
     private @Nullable RowCursor findSelectedRow() {
-        while (partitions.nextRow()) {
-            RowCursor selected = selection.includesAllStamps()
-                    ? partitions.getRow()
-                    : stampFilter.filterRow(partitions.getRow(), hasSelectedStamp);
-            if (selected != null) {
-                return selected;
+        while (partitions.nextRowIncludingShadowed()) {
+            RowCursor selected = partitions.isRowShadowed() ? null : selectStamps(partitions.getRow());
+            isRowSkipped = selected == null;
+            if (!isRowSkipped || includesSkippedRows) {
+                return isRowSkipped ? partitions.getRow() : selected;
             }
         }
         return null;
+    }
+
+    private @Nullable RowCursor selectStamps(RowCursor mergedRow) {
+        return selection.includesAllStamps() ? mergedRow : stampFilter.filterRow(mergedRow, hasSelectedStamp);
+    }
+
+    @Override
+    public void includeSkippedRows() {
+        includesSkippedRows = true;
+    }
+
+    @Override
+    public boolean isRowSkipped() {
+        return isRowSkipped;
     }
 
     private void checkUsable() throws StorageException {

@@ -30,6 +30,7 @@ public final class MergedPartitions implements RowIterator {
     private final Predicate<AtomCursor> isUnshadowed = this::isUnshadowed;
     private long partitionDeletionTimestamp;
     private long deletionTimestamp;
+    private boolean isRowShadowed;
     private RowCursor row = new RowCursor();
 
     /** @param minFragmentBytes see {@link dev.tutti.core.data.RowFragments} */
@@ -72,17 +73,31 @@ public final class MergedPartitions implements RowIterator {
 
     @Override
     public boolean nextRow() {
-        while (rows.nextRow()) {
-            deletionTimestamp = visitRow(rows.getRow());
-            RowCursor unshadowed = deletionTimestamp == Atoms.NO_DELETION
-                    ? rows.getRow()
-                    : shadowFilter.filterRow(rows.getRow(), isUnshadowed);
-            if (unshadowed != null) {
-                row = unshadowed;
+        while (nextRowIncludingShadowed()) {
+            if (!isRowShadowed) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** Like {@link #nextRow}, but also stops on a row for which {@link #isRowShadowed} holds, so its work is bounded. */
+    public boolean nextRowIncludingShadowed() {
+        if (!rows.nextRow()) {
+            return false;
+        }
+        deletionTimestamp = visitRow(rows.getRow());
+        RowCursor unshadowed = deletionTimestamp == Atoms.NO_DELETION
+                ? rows.getRow()
+                : shadowFilter.filterRow(rows.getRow(), isUnshadowed);
+        isRowShadowed = unshadowed == null;
+        row = unshadowed == null ? rows.getRow() : unshadowed;
+        return true;
+    }
+
+    /** Returns whether all atoms of the current row are deleted. Only its position and size may then be used. */
+    public boolean isRowShadowed() {
+        return isRowShadowed;
     }
 
     /** Returns the partition's rows with their shadowed atoms. Use it instead of {@link #nextRow}, not beside it. */

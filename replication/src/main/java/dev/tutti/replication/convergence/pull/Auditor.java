@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -162,10 +163,19 @@ public final class Auditor {
         long maxHorizon = definition
                 .gracePolicy()
                 .getRefusalHorizonMicros(Arrays.stream(watermarks).max().orElseThrow());
-        var garbage = new TransferScope.Garbage(minWatermark, horizon, maxHorizon, definition.droppedColumnIds());
+        var garbage = new TransferScope.Garbage(
+                minWatermark, horizon, maxHorizon, computeMaxExpiry(definition), definition.droppedColumnIds());
         Pull pull = pullFactory.createAuditPull(links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
                 .whenComplete((_, _) -> lostRowCount += pull.getLostRowCount());
+    }
+
+    /** Bounds the expiry horizons at which both ends open their scanners, which they do within two timeouts. */
+    private long computeMaxExpiry(TableMetadata definition) {
+        long wallMicros = context.loop().getClock().getWallMicros();
+        long timeoutMicros =
+                TimeUnit.MICROSECONDS.convert(context.settings().transfer().timeout());
+        return Math.min(wallMicros, definition.gracePolicy().getRefusalHorizonMicros(wallMicros + 2 * timeoutMicros));
     }
 
     /** The audit takes atoms below the watermark, so its source must have every tombstone that was purged here. */

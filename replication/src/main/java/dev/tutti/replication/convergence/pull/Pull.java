@@ -86,7 +86,8 @@ public final class Pull {
                 collect(links, link -> link.getSyncedStamp()),
                 collect(links, link -> isAudit ? Link.NO_TOKEN : link.getPulledImportToken()),
                 collect(links, link -> advancesLinks ? link.replica.getMaxSourceWatermark() : Long.MAX_VALUE),
-                advancesLinks ? computeMinShippedBytes(scope) : TransferSource.NO_SHIPPING);
+                advancesLinks ? computeMinShippedBytes(scope) : TransferSource.NO_SHIPPING,
+                /* acceptsEmptyPages= */ true);
     }
 
     /** Shipped files are not compared with local rows, so they pay only for a snapshot that is mostly missing here. */
@@ -129,6 +130,11 @@ public final class Pull {
 
     long getReceivedRowCount() {
         return receiver == null ? 0 : receiver.getReceivedRowCount();
+    }
+
+    /** See {@link TransferReceiver#hasRefusedRows}. */
+    boolean hasRefusedRows() {
+        return receiver != null && receiver.hasRefusedRows();
     }
 
     long getLostRowCount() {

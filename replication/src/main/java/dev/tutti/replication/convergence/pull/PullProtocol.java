@@ -21,6 +21,7 @@ final class PullProtocol {
      * @param syncedStamps the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
      * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
+     * @param acceptsEmptyPages see {@link dev.tutti.replication.transfer.TransferSource#open}
      */
     record PullRequest(
             int keyspaceId,
@@ -32,7 +33,8 @@ final class PullProtocol {
             long[] syncedStamps,
             long[] importTokens,
             long[] maxWatermarks,
-            long minShippedBytes) {}
+            long minShippedBytes,
+            boolean acceptsEmptyPages) {}
 
     /**
      * The source's state at the moment of its scan. Exactly one of session and rows is set.

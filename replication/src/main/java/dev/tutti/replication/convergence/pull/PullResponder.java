@@ -163,7 +163,7 @@ public final class PullResponder {
 
         private CompletableFuture<PullResponse> openSession() {
             return transferSource
-                    .open(scope, request.minShippedBytes(), this::isValid)
+                    .open(scope, request.minShippedBytes(), request.acceptsEmptyPages(), this::isValid)
                     .thenApply(session -> respond(session, null));
         }
 

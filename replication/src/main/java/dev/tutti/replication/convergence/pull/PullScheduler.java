@@ -49,6 +49,11 @@ public final class PullScheduler {
     /** Shipped files count as one row per this many bytes, which makes their batches 256 MB to 4 GB. */
     private static final int SHIPPED_BYTES_PER_ROW = 256;
 
+    /** A full disk receives its backlog again with every attempt, so it pauses for this multiple of the attempt's time. */
+    private static final int FULL_DISK_BACKOFF_FACTOR = 4;
+
+    private static final int MAX_FULL_DISK_BACKOFF_TICKS = 60;
+
     private enum LaneKind {
         RECENT(256, 2),
         BACKLOG(16, 2),
@@ -254,6 +259,7 @@ public final class PullScheduler {
         var pull = pullFactory.createRangePull(links, choosePurpose(kind, links), sealer.getDurableSeal());
         long generation = table.getRestarts().getGeneration();
         var localTotals = new Long[links.size()];
+        long startNanos = context.getNowNanos();
         lane.runningPullCount++;
         peer.recordPullStart();
         links.forEach(link -> link.replica.setBusy(true));
@@ -280,6 +286,10 @@ public final class PullScheduler {
                         resizeBatch(lane, links.size(), pull);
                     } else {
                         recordFailure(lane, peer, failure);
+                        if (pull.hasRefusedRows()) {
+                            resizeBatch(lane, links.size(), pull);
+                            delayPullsIfDiskIsFull(peer, context.getNowNanos() - startNanos);
+                        }
                     }
                     (kind == LaneKind.SNAPSHOT ? fillProgress : catchUpProgress)
                             .addReceivedBytes(links.getFirst().replica.keyspace, pull.getReceivedBytes());
@@ -345,6 +355,17 @@ public final class PullScheduler {
 
     private void delayPulls(Peer peer) {
         peer.delayPullsUntil(context.getNowNanos() + context.settings().getTickNanos());
+    }
+
+    private void delayPullsIfDiskIsFull(Peer peer, long attemptNanos) {
+        if (context.storage().isDiskFull()) {
+            long tickNanos = context.settings().getTickNanos();
+            peer.delayPullsUntil(context.getNowNanos()
+                    + Math.clamp(
+                            FULL_DISK_BACKOFF_FACTOR * attemptNanos,
+                            tickNanos,
+                            MAX_FULL_DISK_BACKOFF_TICKS * tickNanos));
+        }
     }
 
     private void resizeBatch(Lane lane, int rangeCount, Pull pull) {

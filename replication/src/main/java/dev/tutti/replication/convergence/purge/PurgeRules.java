@@ -30,6 +30,7 @@ public final class PurgeRules {
     private final ReplicaTable table;
     private final Long2LongHashMap floorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
     private ClusterMetadata adoptedMetadata;
+    private long lastSeal = RetentionPolicy.NONE;
     /** When a grace period was last lowered, or else when the shard started, since one may have been before. */
     private long fenceNanos;
 
@@ -77,6 +78,7 @@ public final class PurgeRules {
 
     /** Raises the floors to what may be purged at seal. */
     public void raiseTimestampFloors(long seal) {
+        lastSeal = seal;
         for (TableMetadata definition : adoptedMetadata.getTables()) {
             raiseTimestampFloor(definition.id(), definition.gracePolicy().getPurgeHorizonMicros(seal));
         }
@@ -104,7 +106,7 @@ public final class PurgeRules {
             });
             watermarksByKeyspaceId.put(keyspace.keyspaceId, watermarks);
         }
-        return new Policy(adoptedMetadata, watermarksByKeyspaceId);
+        return new Policy(adoptedMetadata, watermarksByKeyspaceId, Math.min(lastSeal, wallMicros));
     }
 
     private long[] createStamps() {
@@ -116,8 +118,15 @@ public final class PurgeRules {
     /** Both arrays are indexed by range. */
     private record KeyspaceWatermarks(long[] repaired, long[] purgeable) {}
 
-    private record Policy(ClusterMetadata metadata, Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId)
+    private record Policy(
+            ClusterMetadata metadata, Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId, long nowMicros)
             implements RetentionPolicy {
+        @Override
+        public long getExpiryHorizon(int tableId) {
+            TableMetadata definition = metadata.getTable(tableId);
+            return definition == null ? NONE : definition.gracePolicy().getPurgeHorizonMicros(nowMicros);
+        }
+
         @Override
         public boolean isTableDropped(int tableId) {
             return metadata.isTableDropped(tableId);

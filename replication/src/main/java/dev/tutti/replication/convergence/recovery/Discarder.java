@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.recovery;
 
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Removes what a shard must not keep: the old atoms of a range that is about to take a snapshot, which could undo a
@@ -62,8 +65,11 @@ public final class Discarder {
     /** Durably starts a rebuild of the damaged ranges, and only then lets storage serve them again. */
     public CompletableFuture<Void> handleDamage(DamageReport damage) {
         BitSet ranges = damage.getRanges();
+        Set<KeyspaceReplicas> keyspaces = table.getKeyspaces().stream()
+                .filter(keyspace -> mayHaveAnyTable(keyspace, damage.tableIds()))
+                .collect(Collectors.toSet());
         table.startRebuild(
-                replica -> damage.isStateLost() || ranges.get(replica.range),
+                replica -> keyspaces.contains(replica.keyspace) && (damage.isStateLost() || ranges.get(replica.range)),
                 "the disk is damaged: " + damage.description());
         if (damage.isStateLost()) {
             for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
@@ -72,6 +78,29 @@ public final class Discarder {
             }
         }
         return store.saveReplicas(table).thenCompose(_ -> context.storage().acknowledgeDamage(damage));
+    }
+
+    /** A table that the metadata does not know yet may belong to any keyspace. */
+    private boolean mayHaveAnyTable(KeyspaceReplicas keyspace, @Nullable List<Integer> tableIds) {
+        return tableIds == null
+                || tableIds.stream().anyMatch(tableId -> {
+                    TableMetadata definition = context.getMetadata().getTable(tableId);
+                    return definition == null
+                            ? !context.getMetadata().isTableDropped(tableId)
+                            : definition.keyspaceId() == keyspace.keyspaceId;
+                });
+    }
+
+    /** Deletes quarantined files from a full disk, unless they may hold the last copy of a range. */
+    public void releaseQuarantinedFilesIfNeeded() {
+        if (context.storage().isDiskFull()
+                && context.storage().hasQuarantinedFiles()
+                && !table.getReplicas().isEmpty()
+                && table.getReplicas().stream()
+                        .allMatch(replica -> replica.getLinks().stream()
+                                .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE) && link.peer.isReachable()))) {
+            context.storage().releaseQuarantinedFiles();
+        }
     }
 
     /** Advances a replica that holds nothing to discard, and remembers any other for {@link #startNextDiscard}. */

@@ -1,0 +1,20 @@
+# Deletes and `DROP` failed on a disk that another program had filled
+
+**Found by** a model-run test of storage on a real node with a small volume.
+
+**How it showed.** The volume was filled once while memtables held 200 MiB, and every delete failed from then on. If the program kept
+writing, `DROP TABLE` failed too, with the advice to recover the metadata.
+
+**Cause.** The spare files held 80 MiB whatever the memtables held, so flushes waited for ever, and a waiting shard refused deletes and
+deleted no dropped files. A program that keeps writing takes any released space, so the metadata and the manifests could not be replaced.
+
+**Fix.** The spare files also cover each shard's memtable limit, or its peak if that was higher. A nearly idle shard gets less. Dropped
+files are deleted while a flush waits, and that flush leaves out dropped tables. Without free space, a metadata file or manifest is
+written into one of eight allocated `standby-N` files and renamed, and the file that it replaces joins them.
+
+**Rejected.** Releasing a little space just before each write, for which the other program competes.
+
+**Cost.** A busy shard holds 64 to 192 MiB more in spare files until space is scarce, and a node 8 MiB of standby files. Those do not help a file
+above 1 MiB, or a copy-on-write file system. While a program takes every freed block, deletes are still refused, since tombstones need space.
+
+**Tests.** `FullDiskRecoveryTest.admitsDeletesAfter...` and `completesFlushThatWaitsForSpaceAfterDrop`; `StandbyFilesTest`.

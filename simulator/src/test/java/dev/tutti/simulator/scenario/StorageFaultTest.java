@@ -1,0 +1,121 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
+import dev.tutti.simulator.model.RowCodec;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What damaged and full disks may discard, and what they must keep. */
+class StorageFaultTest {
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final PartitionKey key = scenario.createKey(0);
+    private final SimulatedNode node = scenario.getNode(0);
+    private final SimulatedDisk disk = node.getMachine().getDisk();
+
+    @Test
+    void rebuildsOnlyTheKeyspaceOfDamagedBlock() {
+        createKeyspaceWithOneCopy();
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+
+        scenario.damageAllRows(node);
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(scenario.countRebuiltRanges(node)).isPositive();
+        assertThat(node.getDataNode().getShard(0).convergence().getStatus().unreadyRanges())
+                .isEmpty();
+        for (SimulatedNode other : scenario.cluster.listNodes(candidate -> !candidate.equals(node))) {
+            scenario.damageAllRows(other);
+            scenario.converge();
+        }
+        scenario.requireAllCopies(key, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, false, true", "false, false, false", "true, true, false"})
+    void deletesQuarantinedFilesOnlyFromFullDiskWithoutOnlyCopy(
+            boolean isFull, boolean hasOnlyCopy, boolean areDeleted) {
+        if (hasOnlyCopy) {
+            createKeyspaceWithOneCopy();
+        }
+        for (int index = 0; index < 30; index++) {
+            scenario.writeToAll(
+                    scenario.createKey(index), scenario.createValue(0, (index + 1) * RowCodec.LARGE_VALUE_PERIOD));
+            scenario.simulation.runFor(Duration.ofMillis(50));
+        }
+        scenario.converge();
+        scenario.flush(node);
+        node.getMachine().killProcess();
+        for (Path manifest : listFiles("manifest")) {
+            disk.flipBit(manifest, 0);
+            disk.flipBit(manifest, disk.readFile(manifest).length - 1);
+        }
+        if (isFull) {
+            long spareBytes = listFiles("spare-").stream()
+                    .mapToLong(file -> disk.readFile(file).length)
+                    .sum();
+            node.start();
+            scenario.simulation.runUntil(() -> !listFiles("quarantined-").isEmpty());
+            scenario.simulation.runUntil(node::isServing);
+            disk.setCapacityBytes(disk.getUsedBytes() - spareBytes);
+        } else {
+            node.start();
+        }
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(listFiles("quarantined-").isEmpty()).isEqualTo(areDeleted);
+        if (!hasOnlyCopy) {
+            scenario.converge();
+            scenario.requireAllCopies(key, RowCodec.LARGE_VALUE_PERIOD);
+        }
+    }
+
+    @Test
+    void dropsExpiredValueWhileReplicaIsAbsentWithoutRestoringItsOlderValue() {
+        SimulatedNode absent = scenario.getNode(2);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.passGrace();
+        absent.getMachine().killProcess();
+        List<SimulatedNode> present = List.of(node, scenario.getNode(1));
+        scenario.writeOnlyTo(present, key, createExpiringValue());
+        scenario.simulation.runFor(Scenario.GRACE.multipliedBy(2));
+
+        present.forEach(scenario::compact);
+
+        assertThat(listFiles("data-")).isNotEmpty().allMatch(file -> disk.readFile(file).length < 2_000);
+        absent.start();
+        scenario.purge();
+        scenario.requireAllCopies(key);
+    }
+
+    private Atom createExpiringValue() {
+        long timestamp = scenario.getTimestamp();
+        return Atom.ofValue(
+                new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH),
+                timestamp,
+                timestamp / 1_000_000 + 2,
+                RowCodec.LARGE_VALUE_PERIOD);
+    }
+
+    private void createKeyspaceWithOneCopy() {
+        scenario.cluster.apply(new SchemaChange.CreateKeyspace("single", SimulatedCluster.createReplication(1)));
+        scenario.converge();
+    }
+
+    private List<Path> listFiles(String namePrefix) {
+        return disk.listFiles().stream()
+                .filter(file -> file.getFileName().toString().startsWith(namePrefix))
+                .toList();
+    }
+}
