@@ -387,7 +387,9 @@ class TransferTest {
         write(sender, List.of(mutation));
         var garbage = new TransferScope.Garbage(20, 20, 20, 1_000_000, List.of());
 
-        simulation.await(pull(new TransferScope(Purpose.AUDIT, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, garbage), _ -> {}));
+        simulation.await(pull(
+                new TransferScope(Purpose.AUDIT, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, garbage),
+                _ -> {}));
 
         assertThat(receiver.counters().getReceivedRowCount()).isOne();
     }
