@@ -67,6 +67,26 @@ class AccessControlTest {
     }
 
     @Test
+    void sendsNoSchemaEventToADroppedRole() {
+        TestClient client = logIn("app", "secret");
+        client.call(new Register(List.of("SCHEMA_CHANGE")));
+
+        administrator.run("DROP ROLE app", "CREATE TABLE ks.later (k int PRIMARY KEY)");
+
+        assertThat(client.receiveAll()).isEmpty();
+        assertThat(client.isClosed()).isTrue();
+    }
+
+    @Test
+    void namesThePermissionToGrant() {
+        TestClient client = logIn("app", "secret");
+
+        assertThat(client.getError(SELECT)).contains("no SELECT permission on keyspace ks");
+        assertThat(client.getError(INSERT)).contains("no MODIFY permission on keyspace ks");
+        assertThat(client.getError("DROP TABLE ks.t")).contains("no CREATE/ALTER/DROP permission on keyspace ks");
+    }
+
+    @Test
     void closesAConnectionThatSendsTooMuchBeforeLogin() {
         TestClient client = start();
         byte[] frame = client.encode(1, new Query("x".repeat(1 << 20)));

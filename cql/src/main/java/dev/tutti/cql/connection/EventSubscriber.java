@@ -82,7 +82,12 @@ final class EventSubscriber {
     }
 
     void announceSchemaChange(SchemaEvent event) {
-        sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+        if (types.contains(EventType.SCHEMA_CHANGE) && session.isLoginRevoked()) {
+            // Skipping the event would leave the driver with an old schema if LOGIN is restored.
+            connectionCloser.run();
+        } else {
+            sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+        }
     }
 
     void announceStatusChange(NodeEvent event, NodeInfo node) {

@@ -1,11 +1,10 @@
 package dev.tutti.cql.ddl;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.cql.execution.ColumnSpec;
+import dev.tutti.cql.execution.Permissions;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.parser.CqlParser.GrantContext;
 import dev.tutti.cql.parser.CqlParser.ListPermissionsContext;
@@ -18,7 +17,6 @@ import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -28,10 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles GRANT, REVOKE and LIST PERMISSIONS, mapping Cassandra's permissions to the three rights on a keyspace. */
 public final class PermissionStatements {
-    private static final Map<Right, List<String>> PERMISSIONS_BY_RIGHT = Map.of(
-            Right.READ, List.of("SELECT"),
-            Right.WRITE, List.of("MODIFY"),
-            Right.ADMIN, List.of("CREATE", "ALTER", "DROP"));
     private static final List<ColumnSpec> PERMISSION_COLUMNS = Stream.of("role", "username", "resource", "permission")
             .map(name -> new ColumnSpec(RoleStatements.AUTH_KEYSPACE, "permissions", name, NativeType.TEXT))
             .toList();
@@ -45,9 +39,9 @@ public final class PermissionStatements {
         Set<String> permissions = parsePermissions(statement.permissions());
         var grants = new ArrayList<Grant>();
         for (Right right : Right.values()) {
-            if (permissions.containsAll(getPermissions(right))) {
+            if (permissions.containsAll(Permissions.getNames(right))) {
                 grants.add(new Grant(keyspaceName, right));
-                getPermissions(right).forEach(permissions::remove);
+                Permissions.getNames(right).forEach(permissions::remove);
             }
         }
         if (!permissions.isEmpty()) {
@@ -85,21 +79,17 @@ public final class PermissionStatements {
 
     private static Stream<List<byte[]>> createRows(String roleName, Grant grant, Set<String> permissions) {
         String resource = grant.keyspace() == null ? "<all keyspaces>" : "<keyspace " + grant.keyspace() + ">";
-        return getPermissions(grant.right()).stream()
+        return Permissions.getNames(grant.right()).stream()
                 .filter(permissions::contains)
                 .map(permission -> Stream.of(roleName, roleName, resource, permission)
                         .map(Values::ofText)
                         .toList());
     }
 
-    private static List<String> getPermissions(Right right) {
-        return requireNonNull(PERMISSIONS_BY_RIGHT.get(right));
-    }
-
     private static Set<String> parsePermissions(PermissionsContext permissions) {
         Stream<String> names = permissions.ALL() == null
                 ? permissions.permission().stream().map(name -> name.getText().toUpperCase(Locale.ROOT))
-                : PERMISSIONS_BY_RIGHT.values().stream().flatMap(List::stream);
+                : Stream.of(Right.values()).map(Permissions::getNames).flatMap(List::stream);
         return names.collect(Collectors.toCollection(TreeSet::new));
     }
 

@@ -142,9 +142,13 @@ public final class Session {
 
     /** Throws Unauthorized if the role that logged in has been dropped or has lost LOGIN. */
     public void checkLogin() {
-        if (roleName != null && findRole() == null) {
+        if (isLoginRevoked()) {
             throw CqlException.unauthorized("Role " + roleName + " has been dropped or has LOGIN = false");
         }
+    }
+
+    public boolean isLoginRevoked() {
+        return roleName != null && findRole() == null;
     }
 
     /** Returns whether another role has taken the name of the one that logged in. */
@@ -166,7 +170,7 @@ public final class Session {
     /** Throws Unauthorized unless the client has right on the keyspace, or on all keyspaces if that is null. */
     public void checkRight(@Nullable String targetKeyspace, Right right) {
         if (!hasRight(targetKeyspace, right)) {
-            throw CqlException.unauthorized("Role " + roleName + " has no " + right + " right on "
+            throw CqlException.unauthorized("Role " + roleName + " has no " + String.join("/", Permissions.getNames(right)) + " permission on "
                     + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
         }
     }
