@@ -170,8 +170,9 @@ public final class Session {
     /** Throws Unauthorized unless the client has right on the keyspace, or on all keyspaces if that is null. */
     public void checkRight(@Nullable String targetKeyspace, Right right) {
         if (!hasRight(targetKeyspace, right)) {
-            throw CqlException.unauthorized("Role " + roleName + " has no " + String.join("/", Permissions.getNames(right)) + " permission on "
-                    + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
+            throw CqlException.unauthorized(
+                    "Role " + roleName + " has no " + String.join("/", Permissions.getNames(right)) + " permission on "
+                            + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
         }
     }
 
