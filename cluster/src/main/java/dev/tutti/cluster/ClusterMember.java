@@ -104,6 +104,10 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 clockMonitor,
                 clock,
                 new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally));
+        clock.setPauseListener(() -> loop.execute(() -> {
+            lease.expire();
+            gossiper.pingNeighbours();
+        }));
         proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted, clock);
         acceptor = new Acceptor(
                 context,
@@ -374,6 +378,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     @Override
     public void setLocalStatus(NodeStatus status) {
         context.loop().execute(() -> gossiper.announceStatus(status));
+    }
+
+    @Override
+    public long getClockUncertaintyMicros() {
+        return clockMonitor.getUncertaintyMicros();
     }
 
     @Override

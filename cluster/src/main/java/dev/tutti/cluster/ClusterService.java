@@ -102,6 +102,9 @@ public interface ClusterService {
      */
     boolean isClockTrusted();
 
+    /** Returns how far a trusted wall clock may have drifted since a peer confirmed it, or 0 if that was recent. */
+    long getClockUncertaintyMicros();
+
     /** Returns the clock of stamps, seals and watermarks. */
     ClusterClock getClock();
 

@@ -133,6 +133,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public long getClockUncertaintyMicros() {
+        return 0;
+    }
+
+    @Override
     public boolean isClockTrusted() {
         return true;
     }

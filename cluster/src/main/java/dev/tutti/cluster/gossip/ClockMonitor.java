@@ -6,13 +6,15 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Compares this node's wall clock with its peers'. A sample is a peer's wall time minus the local monotonic time, so
  * it stays valid when the local wall clock jumps, and the jump shows at once. Peers are told of a jump only once it has
  * stood for {@link #JUMP_HOLD_PERIOD}, so clocks that jump together do not confirm each other before that. Confined to
- * the control loop, but for {@link #isTrusted} and the readings of the local clocks.
+ * the control loop, but for {@link #invalidateSamples} and the methods that change nothing.
  */
 public final class ClockMonitor {
     private static final Duration JUMP_HOLD_PERIOD = Duration.ofSeconds(20);
@@ -20,11 +22,29 @@ public final class ClockMonitor {
     /** A pause between reading the two clocks looks like a jump, so a negative verdict is measured again. */
     private static final int MEASUREMENT_ATTEMPT_COUNT = 2;
 
+    /** A tick that comes more than this many probe intervals after the last one ends a gap; see {@link DriftBound}. */
+    private static final int MAX_TICK_INTERVALS = 2;
+
+    /**
+     * @param originMicros the peer's wall time minus the elapsed time
+     * @param sendMicros the elapsed time at which the exchange began
+     * @param driftMicros the value of the drift bound when it ended
+     */
+    private record Sample(long originMicros, long sendMicros, long driftMicros) {}
+
     private final Clock clock;
     private final long maxOffsetMicros;
     private final long originNanos;
-    private final SequencedMap<Integer, Long> samplesByNodeId = new LinkedHashMap<>();
-    private volatile long[] samples = {};
+    private final SequencedMap<Integer, Sample> samplesByNodeId = new LinkedHashMap<>();
+    private volatile Sample[] samples = {};
+
+    /** Samples whose exchange began before this elapsed time confirm nothing. */
+    private final AtomicLong minSendMicros = new AtomicLong(Long.MIN_VALUE);
+
+    private volatile DriftBound driftBound = DriftBound.INITIAL;
+    private volatile long toleranceMicros;
+    private long tickTimeoutMicros = Long.MAX_VALUE / 2;
+    private long lastTickMicros;
     private volatile boolean isOnlyMember;
     private final StableReading localReading;
 
@@ -34,6 +54,7 @@ public final class ClockMonitor {
     public ClockMonitor(Clock clock, Duration maxOffset) {
         this.clock = clock;
         maxOffsetMicros = TimeUnit.MICROSECONDS.convert(maxOffset);
+        toleranceMicros = maxOffsetMicros;
         originNanos = clock.getMonotonicNanos();
         localReading = new StableReading(clock, maxOffsetMicros, JUMP_HOLD_PERIOD);
         announcedSample = measureLocalClock();
@@ -51,15 +72,82 @@ public final class ClockMonitor {
 
     /** Returns this node's wall time minus the median of its peers', or else minus the time that it announces. */
     public long computeOffsetMicros() {
-        long[] sorted = LongStream.of(samples).sorted().toArray();
+        long[] sorted = streamPeerOrigins().sorted().toArray();
         return measureLocalClock() - (sorted.length == 0 ? announcedSample : sorted[sorted.length / 2]);
     }
 
-    private boolean hasMajority(long[] peerSamples) {
+    /** Returns the latest wall time that more than half of this node and the measured peers have reached. */
+    long computeMajorityWallMicros() {
+        long[] sorted = LongStream.concat(streamPeerOrigins(), LongStream.of(measureLocalClock()))
+                .sorted()
+                .toArray();
+        return sorted[(sorted.length - 1) / 2] + getElapsedMicros();
+    }
+
+    private LongStream streamPeerOrigins() {
+        return Stream.of(samples).mapToLong(Sample::originMicros);
+    }
+
+    /** Returns how far the wall clock may have drifted since a peer confirmed it, or 0 while that is tolerated. */
+    public long getUncertaintyMicros() {
+        long driftMicros = getMaxDriftMicros();
+        return driftMicros > toleranceMicros ? driftMicros : 0;
+    }
+
+    /** Returns the possible drift since the latest sample that confirms the wall clock, or 0 if none does. */
+    long getMaxDriftMicros() {
+        if (isOnlyMember) {
+            return 0;
+        }
+        long elapsedMicros = getElapsedMicros();
+        long localSample = clock.getWallMicros() - elapsedMicros;
+        long confirmedDriftMicros = -1;
+        for (Sample sample : samples) {
+            if (confirms(sample, localSample)) {
+                confirmedDriftMicros = Math.max(confirmedDriftMicros, sample.driftMicros());
+            }
+        }
+        return confirmedDriftMicros < 0
+                ? 0
+                : Math.max(0, driftBound.getDriftMicros(elapsedMicros) - confirmedDriftMicros);
+    }
+
+    /** Returns the drift that is ignored: maxOffset, or more if that much may build up within five probe intervals. */
+    long getToleranceMicros() {
+        return toleranceMicros;
+    }
+
+    /** Call it once per probe interval. */
+    void recordTick(long intervalNanos) {
+        long intervalMicros = TimeUnit.NANOSECONDS.toMicros(intervalNanos);
+        long elapsedMicros = getElapsedMicros();
+        // After a gap the clock may still be racing, so no time counts until the next punctual tick or sample.
+        boolean isPunctual = elapsedMicros - lastTickMicros <= tickTimeoutMicros;
+        lastTickMicros = elapsedMicros;
+        tickTimeoutMicros = MAX_TICK_INTERVALS * intervalMicros;
+        toleranceMicros = Math.max(maxOffsetMicros, intervalMicros / 2);
+        continueDriftBound(elapsedMicros, isPunctual ? tickTimeoutMicros : 0);
+    }
+
+    private void continueDriftBound(long elapsedMicros, long timeoutMicros) {
+        DriftBound previous = driftBound;
+        driftBound = previous.continueAt(elapsedMicros, timeoutMicros);
+    }
+
+    /** Makes the clock untrusted until peers confirm it again. */
+    void invalidateSamples() {
+        minSendMicros.accumulateAndGet(getElapsedMicros(), Math::max);
+    }
+
+    private boolean confirms(Sample sample, long localSample) {
+        return sample.sendMicros() >= minSendMicros.get() && agrees(sample.originMicros(), localSample);
+    }
+
+    private boolean hasMajority(Sample[] peerSamples) {
         long localSample = measureLocalClock();
         int agreementCount = 0;
-        for (long sample : peerSamples) {
-            agreementCount += agrees(sample, localSample) ? 1 : 0;
+        for (Sample sample : peerSamples) {
+            agreementCount += confirms(sample, localSample) ? 1 : 0;
         }
         return agreementCount > 0 && 2 * agreementCount >= peerSamples.length;
     }
@@ -71,7 +159,7 @@ public final class ClockMonitor {
 
     boolean isUnanimous() {
         long localSample = measureLocalClock();
-        return isOnlyMember || LongStream.of(samples).allMatch(sample -> agrees(sample, localSample));
+        return isOnlyMember || streamPeerOrigins().allMatch(sample -> agrees(sample, localSample));
     }
 
     private boolean agrees(long sample, long otherSample) {
@@ -95,10 +183,14 @@ public final class ClockMonitor {
         }
     }
 
+    boolean isOnlyMember() {
+        return isOnlyMember;
+    }
+
     void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
-            samples = new long[] {announcedSample};
+            samples = new Sample[] {createSample(announcedSample, getElapsedMicros())};
         }
         isOnlyMember = newValue;
     }
@@ -107,12 +199,18 @@ public final class ClockMonitor {
     void recordSample(int nodeId, long peerWallMicros, long sendNanos) {
         long roundTripNanos = clock.getMonotonicNanos() - sendNanos;
         if (TimeUnit.NANOSECONDS.toMicros(roundTripNanos) <= maxOffsetMicros / 2) {
-            samplesByNodeId.putLast(nodeId, peerWallMicros - toElapsedMicros(sendNanos + roundTripNanos / 2));
+            continueDriftBound(getElapsedMicros(), tickTimeoutMicros);
+            long originMicros = peerWallMicros - toElapsedMicros(sendNanos + roundTripNanos / 2);
+            samplesByNodeId.putLast(nodeId, createSample(originMicros, toElapsedMicros(sendNanos)));
             if (samplesByNodeId.size() > MAX_SAMPLE_COUNT) {
                 samplesByNodeId.pollFirstEntry();
             }
             publishSamples();
         }
+    }
+
+    private Sample createSample(long originMicros, long sendMicros) {
+        return new Sample(originMicros, sendMicros, driftBound.getDriftMicros(getElapsedMicros()));
     }
 
     void removeSamples(IntPredicate isObsolete) {
@@ -124,7 +222,7 @@ public final class ClockMonitor {
     }
 
     private void publishSamples() {
-        samples = samplesByNodeId.values().stream().mapToLong(Long::longValue).toArray();
+        samples = samplesByNodeId.values().toArray(Sample[]::new);
     }
 
     /** Returns the wall time minus {@link #getElapsedMicros}. */
@@ -135,6 +233,12 @@ public final class ClockMonitor {
     /** Returns the time since this object was created, which unlike the monotonic clock cannot overflow. */
     long getElapsedMicros() {
         return toElapsedMicros(clock.getMonotonicNanos());
+    }
+
+    /** Returns the part of {@link #getElapsedMicros} that has passed even if the monotonic clock is fast. */
+    long getMinElapsedMicros() {
+        long elapsedMicros = getElapsedMicros();
+        return elapsedMicros - driftBound.getDriftMicros(elapsedMicros);
     }
 
     private long toElapsedMicros(long monotonicNanos) {

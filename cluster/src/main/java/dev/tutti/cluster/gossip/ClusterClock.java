@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicReference;
  * The time from which stamps and seals, and so purging, are derived. It equals the wall time until that jumps. A seal
  * and a purge cannot be taken back, so this clock then goes on with the monotonic clock, and after a stop of all nodes
  * it resumes from the last seal. It skips ahead only to a peer's estimate, or to a wall time that has stood for {@link
- * #CONFIRMATION_PERIOD}. Never compare a stamp with the wall time. Thread-safe.
+ * #CONFIRMATION_PERIOD}. Both local clocks can be fast together, so it never passes by more than a tolerance the time
+ * that a peer confirms. Never compare a stamp with the wall time. Thread-safe.
  */
 public final class ClusterClock {
     public static final long UNKNOWN = 0;
@@ -29,6 +30,13 @@ public final class ClusterClock {
     /** The lag has been within maxOffset of lagMicros for all stamps from startStamp on. */
     private record LagPeriod(long startStamp, long lagMicros) {}
 
+    /** The estimate has been set back by totalMicros in all, last when the monitor's elapsed time was elapsedMicros. */
+    private record Setbacks(long totalMicros, long elapsedMicros) {}
+
+    private volatile Setbacks setbacks = new Setbacks(0, 0);
+    private final AtomicLong highestSeal = new AtomicLong(UNKNOWN);
+    private final PeerEstimates peerEstimates;
+    private final SlewMeter slewMeter;
     private final AtomicReference<LagPeriod> lagPeriod = new AtomicReference<>(new LagPeriod(UNKNOWN, 0));
     private final Clock clock;
     private final ClockMonitor monitor;
@@ -46,22 +54,54 @@ public final class ClusterClock {
     /** Confined to the control loop. */
     private final StableReading wallLead;
 
+    private volatile Runnable pauseListener = () -> {};
+
     public ClusterClock(Clock clock, ClockMonitor monitor, Duration maxOffset) {
         this.clock = clock;
         this.monitor = monitor;
         maxOffsetMicros = TimeUnit.MICROSECONDS.convert(maxOffset);
         wallLead = new StableReading(clock, maxOffsetMicros, CONFIRMATION_PERIOD);
+        peerEstimates = new PeerEstimates(monitor);
+        slewMeter = new SlewMeter(clock);
+    }
+
+    /** The listener runs, on any thread, when a peer's estimate suggests that this node was paused with its clocks. */
+    public void setPauseListener(Runnable listener) {
+        pauseListener = listener;
     }
 
     /** Returns the estimate that peers are told, or {@link #UNKNOWN}. */
     public long getEstimateMicros() {
+        return isSet() ? capAtConfirmedTime(getLocalEstimateMicros() - slewMeter.measureGainMicros()) : UNKNOWN;
+    }
+
+    private long getLocalEstimateMicros() {
         long origin = originMicros.get();
         return origin == NO_ORIGIN ? UNKNOWN : origin + monitor.getElapsedMicros();
     }
 
-    /** Returns the time, or {@link #UNKNOWN}. The estimate follows the fastest node, so a near wall time caps it. */
+    /** Returns the time, or {@link #UNKNOWN}. */
     public long getMicros() {
-        long estimateMicros = getEstimateMicros();
+        return capAtConfirmedTime(getLocalMicros());
+    }
+
+    private long capAtConfirmedTime(long localMicros) {
+        long toleranceMicros = monitor.getToleranceMicros();
+        long reportedMicros = Math.max(peerEstimates.getHighestMicros(), highestSeal.get());
+        if (localMicros <= reportedMicros + toleranceMicros || monitor.isOnlyMember()) {
+            return localMicros;
+        }
+        return Math.min(localMicros, Math.max(reportedMicros, getMinWallMicros()) + toleranceMicros);
+    }
+
+    /** Returns a wall time that has passed even if the local clocks have drifted, or Long.MIN_VALUE if untrusted. */
+    public long getMinWallMicros() {
+        return monitor.isTrusted() ? clock.getWallMicros() - monitor.getMaxDriftMicros() : Long.MIN_VALUE;
+    }
+
+    /** The estimate follows the fastest node, so a near wall time caps it. */
+    private long getLocalMicros() {
+        long estimateMicros = getLocalEstimateMicros();
         long wallMicros = clock.getWallMicros();
         return estimateMicros - wallMicros <= maxOffsetMicros ? Math.min(estimateMicros, wallMicros) : estimateMicros;
     }
@@ -72,8 +112,12 @@ public final class ClusterClock {
         if (!isSet()) {
             return Long.MAX_VALUE;
         }
-        long nowMicros = getMicros();
-        return Math.max(nowMicros - elapsedMicros, Math.min(nowMicros, resumptionMicros)) + maxOffsetMicros;
+        // Since that moment, this clock has advanced less than the monotonic clock by the setbacks in between.
+        Setbacks known = setbacks;
+        long momentMicros = monitor.getElapsedMicros() - elapsedMicros;
+        long setbackMicros = Math.clamp(known.elapsedMicros() - momentMicros, 0, known.totalMicros());
+        long nowMicros = Math.max(getLocalMicros(), peerEstimates.getHighestMicros() - maxOffsetMicros);
+        return Math.max(nowMicros - elapsedMicros + setbackMicros, Math.min(nowMicros, resumptionMicros)) + maxOffsetMicros;
     }
 
     /** Returns what must be added to a recent stamp to get the wall time at which it was current. */
@@ -99,7 +143,7 @@ public final class ClusterClock {
         long lagMicros = getLagMicros();
         return lagPeriod.updateAndGet(period -> isWithinOffset(lagMicros - period.lagMicros())
                 ? period
-                : new LagPeriod(getEstimateMicros() + maxOffsetMicros, lagMicros));
+                : new LagPeriod(getLocalEstimateMicros() + maxOffsetMicros, lagMicros));
     }
 
     public boolean isSet() {
@@ -107,8 +151,32 @@ public final class ClusterClock {
     }
 
     public void adoptPeerEstimate(long peerEstimateMicros) {
-        if (peerEstimateMicros > getEstimateMicros() + maxOffsetMicros / ADOPTION_THRESHOLD_DIVISOR) {
-            raiseTo(peerEstimateMicros);
+        if (peerEstimateMicros == UNKNOWN) {
+            return;
+        }
+        long estimateMicros = getLocalEstimateMicros();
+        long adoptedMicros = peerEstimateMicros;
+        if (estimateMicros != UNKNOWN) {
+            detectPause(peerEstimateMicros, estimateMicros);
+            // One peer cannot move this clock past the wall time. Once it is past, the wall time is no bound.
+            long wallMicros = Math.max(clock.getWallMicros(), monitor.computeMajorityWallMicros());
+            if (estimateMicros <= wallMicros + maxOffsetMicros) {
+                adoptedMicros = Math.min(adoptedMicros, wallMicros);
+            }
+        }
+        peerEstimates.recordEstimate(peerEstimateMicros);
+        if (adoptedMicros > estimateMicros + maxOffsetMicros / ADOPTION_THRESHOLD_DIVISOR) {
+            raiseTo(adoptedMicros);
+        }
+    }
+
+    /** A sudden lead of a peer is the only sign of a pause during which both local clocks stood still. */
+    private void detectPause(long peerEstimateMicros, long estimateMicros) {
+        if (peerEstimateMicros > Math.max(estimateMicros, peerEstimates.getPreviousMicros()) + maxOffsetMicros) {
+            if (peerEstimateMicros > clock.getWallMicros() + 2 * maxOffsetMicros) {
+                monitor.invalidateSamples();
+            }
+            pauseListener.run();
         }
     }
 
@@ -121,11 +189,17 @@ public final class ClusterClock {
             return true;
         }
         long wallMicros = clock.getWallMicros();
-        if (stamp > wallMicros + maxOffsetMicros) {
+        if (stamp > Math.max(wallMicros, getLocalMicros()) + maxOffsetMicros) {
             return false;
         }
+        peerEstimates.recordEstimate(stamp);
         raiseTo(Math.min(stamp, wallMicros));
         return true;
+    }
+
+    /** Returns whether stamp is in the future by both the wall clock and the local estimate. */
+    public boolean isInFuture(long stamp) {
+        return stamp > Math.max(clock.getWallMicros(), getLocalEstimateMicros());
     }
 
     /**
@@ -133,16 +207,28 @@ public final class ClusterClock {
      * time, but at most maxStepMicros after lastSeal.
      */
     public void resumeFrom(long lastSeal, long maxStepMicros) {
+        highestSeal.accumulateAndGet(lastSeal, Math::max);
         if (isSet()) {
             raiseTo(lastSeal);
         } else if (monitor.isTrusted()) {
-            raiseTo(Math.clamp(clock.getWallMicros(), lastSeal, lastSeal + maxStepMicros));
+            long startMicros = Math.clamp(clock.getWallMicros(), lastSeal, lastSeal + maxStepMicros);
+            peerEstimates.recordEstimate(startMicros);
+            raiseTo(startMicros);
             trustedOriginMicros = monitor.measureLocalClock();
         }
     }
 
     /** Moves the estimate toward a trusted wall time. Call it on the control loop, once per probe interval. */
     void tick(boolean hasLiveMajority) {
+        boolean hasPeerEstimate = peerEstimates.endInterval();
+        long gainMicros = slewMeter.takeGainMicros();
+        setBack(gainMicros);
+        if (hasPeerEstimate && hasLiveMajority && monitor.isTrusted()) {
+            long supportedMicros =
+                    Math.max(clock.getWallMicros(), Math.max(peerEstimates.getHighestMicros(), highestSeal.get()));
+            long excessMicros = getLocalEstimateMicros() - supportedMicros;
+            setBack(excessMicros > monitor.getToleranceMicros() ? excessMicros : 0);
+        }
         long origin = originMicros.get();
         long wallOrigin = monitor.measureLocalClock();
         monitor.updateAnnouncedTime(origin != NO_ORIGIN && isWithinOffset(wallOrigin - origin));
@@ -152,15 +238,25 @@ public final class ClusterClock {
         }
         trustedOriginMicros = wallOrigin;
         var _ = updateLagPeriod();
-        if (!hasLiveMajority || !monitor.isUnanimous()) {
+        if (!hasLiveMajority || !monitor.isUnanimous() || gainMicros > 0) {
             wallLead.reset();
         }
         long leadMicros = wallOrigin - origin;
         boolean isConfirmed = wallLead.recordAndCheck(leadMicros) && leadMicros > 0;
-        if (isConfirmed || isWithinOffset(leadMicros)) {
+        if (isConfirmed && !isWithinOffset(leadMicros)) {
+            peerEstimates.recordEstimate(clock.getWallMicros());
+        }
+        if (isConfirmed || (isWithinOffset(leadMicros) && gainMicros == 0)) {
             originMicros.compareAndSet(origin, wallOrigin);
         } else if (leadMicros < 0) {
-            originMicros.compareAndSet(origin, origin - maxOffsetMicros / SLEW_DIVISOR);
+            setBack(Math.min(-leadMicros, maxOffsetMicros / SLEW_DIVISOR));
+        }
+    }
+
+    private void setBack(long setbackMicros) {
+        if (setbackMicros > 0 && isSet()) {
+            setbacks = new Setbacks(setbacks.totalMicros() + setbackMicros, monitor.getElapsedMicros());
+            originMicros.addAndGet(-setbackMicros);
         }
     }
 
@@ -169,7 +265,7 @@ public final class ClusterClock {
     }
 
     private void raiseTo(long estimateMicros) {
-        if (estimateMicros > getEstimateMicros() + maxOffsetMicros) {
+        if (estimateMicros > getLocalEstimateMicros() + maxOffsetMicros) {
             resumptionMicros = estimateMicros;
         }
         originMicros.accumulateAndGet(estimateMicros - monitor.getElapsedMicros(), Math::max);

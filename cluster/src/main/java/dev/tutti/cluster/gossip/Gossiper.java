@@ -92,6 +92,11 @@ public final class Gossiper {
         pushRumors();
     }
 
+    /** Measures the neighbours' clocks without waiting for the next tick. */
+    public void pingNeighbours() {
+        neighbours.getAllIds().forEach(this::contactNeighbour);
+    }
+
     private void handleMetadata(ClusterMetadata metadata) {
         overlay = new Overlay(metadata.getNodes(), context.localNodeId());
         table.removeNodes(metadata::isNodeRemoved);
@@ -114,6 +119,7 @@ public final class Gossiper {
 
     private void tick() {
         table.tick();
+        clockMonitor.recordTick(context.intervalNanos());
         clockMonitor.removeSamples(nodeId -> !board.isAlive(nodeId));
         clusterClock.tick(2 * board.getDownNodeIds().size()
                 < context.getMetadata().getNodes().size());

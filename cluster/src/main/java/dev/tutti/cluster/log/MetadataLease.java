@@ -68,6 +68,14 @@ public final class MetadataLease {
         return renewal;
     }
 
+    /** Ends the lease after a pause that the monotonic clock does not show. */
+    public void expire() {
+        long nowNanos = context.getNowNanos();
+        expiryNanos = nowNanos - context.toNanos(LEASE_INTERVALS);
+        confirmation = new Confirmation(nowNanos);
+        tick();
+    }
+
     private void refuseIfWaiting(CompletableFuture<Boolean> awaitedRenewal) {
         if (!awaitedRenewal.isDone()) {
             LOGGER.warn(

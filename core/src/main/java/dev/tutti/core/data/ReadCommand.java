@@ -139,6 +139,10 @@ public record ReadCommand(
                 workLimitBytes);
     }
 
+    public ReadCommand withNowSeconds(long newNowSeconds) {
+        return new ReadCommand(key, slices, isReversed, liveRowLimit, newNowSeconds, hiddenColumnIds, repairedStamp, hashedStamp, unselectedColumnMask, lastKeyColumnId, reservedBytes, workLimitBytes);
+    }
+
     public ReadCommand withReservedBytes(int newReservedBytes) {
         return withExtent(key, slices, liveRowLimit, newReservedBytes, workLimitBytes);
     }

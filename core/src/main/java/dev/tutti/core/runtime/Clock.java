@@ -8,6 +8,11 @@ public interface Clock {
     /** Returns nanoseconds from an arbitrary origin. Compare values by subtraction. */
     long getMonotonicNanos();
 
+    /** Returns what a time daemon has added to the monotonic clock by changing its rate. Compare values by subtraction. */
+    default long getSlewNanos() {
+        return 0;
+    }
+
     /** Returns the calling thread's processor time. Where no thread is ever descheduled, that is the monotonic time. */
     default long getThreadCpuNanos() {
         return getMonotonicNanos();

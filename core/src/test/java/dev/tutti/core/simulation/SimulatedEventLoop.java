@@ -19,14 +19,23 @@ final class SimulatedEventLoop implements EventLoop {
 
     /** Checks for cancellation when it runs, since a pause may defer it after it has left the event queue. */
     private final class Timer implements Cancellable {
-        private final Cancellable event;
+        private final long deadlineNanos;
+        private Cancellable event;
         private boolean isCancelled;
 
         Timer(long delayNanos, Runnable task) {
-            event = simulation.schedule(
-                    Math.max(delayNanos, MIN_TASK_DELAY_NANOS),
+            deadlineNanos = clock.getMonotonicNanos() + Math.max(delayNanos, 0);
+            event = scheduleEvent(delayNanos, task);
+        }
+
+        private Cancellable scheduleEvent(long delayNanos, Runnable task) {
+            return simulation.schedule(
+                    Math.max(clock.toTrueDelayNanos(delayNanos), MIN_TASK_DELAY_NANOS),
                     () -> process.runTask(() -> {
-                        if (!isCancelled) {
+                        long remainingNanos = deadlineNanos - clock.getMonotonicNanos();
+                        if (!isCancelled && remainingNanos > 0) {
+                            event = scheduleEvent(remainingNanos, task);
+                        } else if (!isCancelled) {
                             task.run();
                         }
                     }));
@@ -41,14 +50,14 @@ final class SimulatedEventLoop implements EventLoop {
 
     private final Simulation simulation;
     private final SimulatedProcess process;
-    private final Clock clock;
+    private final SimulatedClock clock;
     private final MemoryAccount memory;
     private final RandomGenerator timingRandom;
     private final RandomGenerator taskRandom;
     private long lastTaskNanos;
     private long lastLogCompletionNanos;
 
-    SimulatedEventLoop(Simulation simulation, SimulatedProcess process, Clock clock) {
+    SimulatedEventLoop(Simulation simulation, SimulatedProcess process, SimulatedClock clock) {
         memory = process.getMemoryBudget().openAccount(this);
         this.simulation = simulation;
         this.process = process;

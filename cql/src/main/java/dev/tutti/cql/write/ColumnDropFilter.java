@@ -42,6 +42,7 @@ final class ColumnDropFilter {
      * Returns a row list of at most one row, written at timestamp, without the atoms that a drop deletes.
      *
      * @throws CqlException if a value would be deleted whose statement has no USING TIMESTAMP and whose timestamp is at most a minute before the earliest time of the drop. It was probably sent after the drop, and the clocks of the client and the cluster differ.
+     *     Also if any timestamp lies between the drop's times by the cluster clock and by the wall clock, either of which may be the true one.
      */
     byte[] filterRow(byte[] row, long timestamp, boolean isDefaultTimestamp, Request request) {
         if (timestamp > latestDropMicros || row.length == 0) {
@@ -64,9 +65,11 @@ final class ColumnDropFilter {
         if (atom.timestamp() > dropMicros) {
             return true;
         }
-        if (isDefaultTimestamp
+        long earliestMicros = drop.times().getEarliestMicros();
+        if (atom.timestamp() > earliestMicros
+                || (isDefaultTimestamp
                 && !atom.isTombstone()
-                && atom.timestamp() > drop.times().getEarliestMicros() - MAX_CLOCK_OFFSET_MICROS) {
+                && atom.timestamp() > earliestMicros - MAX_CLOCK_OFFSET_MICROS)) {
             throw CqlException.invalid(
                     "The request's timestamp " + atom.timestamp() + " is not after "
                             + dropMicros + ", when an earlier column " + drop.column()

@@ -1,5 +1,7 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.cql.execution.Request;
@@ -31,11 +33,11 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
 
     long evaluateTimestamp(Request request, long defaultTimestamp) {
         if (timestamp == null) {
-            return defaultTimestamp;
+            return checkDefaultTimestamp(request, defaultTimestamp);
         }
         byte[] value = timestamp.evaluate(request);
         if (Wire.isUnset(value)) {
-            return defaultTimestamp;
+            return checkDefaultTimestamp(request, defaultTimestamp);
         }
         if (value == null || value.length == 0 || Bytes.getLong(value, 0) == Atoms.NO_DELETION) {
             throw CqlException.invalid("The timestamp must be a bigint above " + Atoms.NO_DELETION);
@@ -58,6 +60,25 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         if (ttlSeconds > Table.MAX_TTL_SECONDS) {
             throw CqlException.limitExceeded("TTL", ttlSeconds, Table.MAX_TTL_SECONDS);
         }
-        return ttlSeconds == 0 ? Atoms.NO_EXPIRY : request.getNowSeconds() + ttlSeconds;
+        if (ttlSeconds == 0) {
+            return Atoms.NO_EXPIRY;
+        }
+        requireConfirmedClock(request, "the expiry time of a TTL");
+        return request.getNowSeconds() + ttlSeconds;
+    }
+
+    private static long checkDefaultTimestamp(Request request, long defaultTimestamp) {
+        if (request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
+            requireConfirmedClock(request, "a timestamp to a write that has none");
+        }
+        return defaultTimestamp;
+    }
+
+    private static void requireConfirmedClock(Request request, String assignedValue) {
+        if (request.getShard().getCluster().getClockUncertaintyMicros() > 0) {
+            throw new CqlException(
+                    ErrorCode.IS_BOOTSTRAPPING,
+                    "no peer has confirmed this node's clock recently, so it cannot assign " + assignedValue);
+        }
     }
 }

@@ -53,6 +53,10 @@ public record ListCommand(
         return withExtent(key.token(), key, rowLimit, reservedBytes);
     }
 
+    ListCommand withNowSeconds(long newNowSeconds) {
+        return new ListCommand(tableId, firstToken, lastToken, afterKey, rowLimit, partitionRowLimit, newNowSeconds, unselectedColumnMask, reservedBytes);
+    }
+
     public ListCommand withRowLimit(int newRowLimit) {
         return withExtent(firstToken, afterKey, newRowLimit, reservedBytes);
     }

@@ -59,7 +59,18 @@ public final class ShardRouter implements DataService {
 
     @Override
     public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
-        read(command, null, consistency, callback);
+        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
+        if (guard == null) {
+            read(command, null, consistency, callback);
+        } else {
+            read(command.withNowSeconds(guard.minSeconds()), null, consistency, guard.guardRead(callback));
+        }
+    }
+
+    /** Returns null while peers confirm the clock. */
+    private @Nullable ExpiryGuard createExpiryGuard(long nowSeconds) {
+        long uncertaintyMicros = home.shard.cluster().getClockUncertaintyMicros();
+        return uncertaintyMicros == 0 ? null : ExpiryGuard.create(nowSeconds, uncertaintyMicros);
     }
 
     void read(
@@ -86,6 +97,16 @@ public final class ShardRouter implements DataService {
         if (!checkClock(callback)) {
             return;
         }
+        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
+        if (guard == null) {
+            startListing(command, consistency, callback);
+        } else {
+            startListing(command.withNowSeconds(guard.minSeconds()), consistency, guard.guardListing(callback));
+        }
+    }
+
+    private void startListing(
+            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         home.admitListing(
                 callback,
                 admitted -> new PartitionLister(

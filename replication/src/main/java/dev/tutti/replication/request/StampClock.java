@@ -31,9 +31,12 @@ final class StampClock {
         return lastTimestamp;
     }
 
-    /** Makes later stamps exceed seal, or returns false if it is too far ahead to adopt. */
+    /**
+     * Makes later stamps exceed seal, or returns false if it is in the future. One of the two nodes then has a wrong
+     * clock, and the write's timestamp and expiry may be too early.
+     */
     boolean advancePast(long seal) {
-        if (!clusterClock.tryReach(seal + 1)) {
+        if (clusterClock.isInFuture(seal) || !clusterClock.tryReach(seal + 1)) {
             return false;
         }
         lastStamp = Math.max(lastStamp, seal);

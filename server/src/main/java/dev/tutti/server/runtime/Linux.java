@@ -40,6 +40,7 @@ public final class Linux {
 
     private static final int POSIX_FADV_RANDOM = 1;
     private static final int RWF_NOWAIT = 8;
+    private static final int CLOCK_MONOTONIC_RAW = 4;
 
     /** The number of cachestat, which is the same on all architectures. */
     private static final long SYS_CACHESTAT = 451;
@@ -63,6 +64,7 @@ public final class Linux {
     private static final class Functions {
         static final MethodHandle OPEN = link("open", JAVA_INT, ADDRESS, JAVA_INT);
         static final MethodHandle CLOSE = link("close", JAVA_INT, JAVA_INT);
+        static final MethodHandle GET_TIME = link("clock_gettime", JAVA_INT, JAVA_INT, ADDRESS);
         static final MethodHandle FADVISE = link("posix_fadvise", JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
         static final MethodHandle GET_AFFINITY = link("sched_getaffinity", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
         static final MethodHandle SET_AFFINITY = link("sched_setaffinity", JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
@@ -94,6 +96,17 @@ public final class Linux {
     }
 
     private Linux() {}
+
+    /** Returns the time of a monotonic clock whose rate no time daemon changes. */
+    static long getRawMonotonicNanos() {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment time = arena.allocate(JAVA_LONG, 2);
+            var _ = (int) Functions.GET_TIME.invokeExact(CLOCK_MONOTONIC_RAW, time);
+            return time.getAtIndex(JAVA_LONG, 0) * 1_000_000_000 + time.getAtIndex(JAVA_LONG, 1);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call clock_gettime", e);
+        }
+    }
 
     /** Returns the processors on which the current thread may run; none on failure. */
     public static BitSet getAffinity() {

@@ -18,6 +18,17 @@ final class SystemClock implements Clock {
     }
 
     @Override
+    public long getSlewNanos() {
+        // A pause between reading the two clocks raises a measurement.
+        return Linux.IS_AVAILABLE ? Math.min(measureSlewNanos(), measureSlewNanos()) : 0;
+    }
+
+    private static long measureSlewNanos() {
+        long rawNanos = Linux.getRawMonotonicNanos();
+        return System.nanoTime() - rawNanos;
+    }
+
+    @Override
     public long getThreadCpuNanos() {
         return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     }

@@ -74,6 +74,7 @@ public final class FaultSchedule {
                 losses.restoreBackup();
                 losses.backUpDisk();
             });
+            enableSome(faults::driftClocks, faults::pauseNodeWithClocks);
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
             enableSome(() -> losses.loseRowsInTransit(selective), losses::restoreOldDiskBehindPartition);

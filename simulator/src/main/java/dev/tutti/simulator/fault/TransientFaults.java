@@ -11,6 +11,7 @@ import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -21,6 +22,7 @@ final class TransientFaults {
     private static final Logger LOGGER = LoggerFactory.getLogger(TransientFaults.class);
     private static final double MIN_CLOCK_JUMP_MICROS = 1e6;
     private static final double MAX_CLOCK_JUMP_MICROS = 10 * 365 * 86_400e6;
+    private static final double MAX_CLOCK_RATE_ERROR = 0.1;
     private static final double SIDE_PROBABILITY = 0.4;
     private static final int MAX_SHARD_COUNT = 3;
     private static final int MAX_DISK_OPERATIONS_BEFORE_CRASH = 40;
@@ -200,11 +202,49 @@ final class TransientFaults {
             long jumpMicros = (long) (MIN_CLOCK_JUMP_MICROS * Math.pow(ratio, random.nextDouble()));
             hasWrongClock = true;
             setClockOffset(node, random.nextBoolean() ? jumpMicros : -jumpMicros);
+            timer.runLater(() -> correctClock(node));
+        });
+    }
+
+    /** Makes both clocks of one node at a time run fast or slow until the run heals. */
+    void driftClocks() {
+        cluster.drawNode(_ -> !hasWrongClock).ifPresent(node -> {
+            double rateError = random.nextDouble(MAX_CLOCK_RATE_ERROR / 2, MAX_CLOCK_RATE_ERROR);
+            double rate = random.nextInt(3) == 0 ? 1 - rateError : 1 + rateError;
+            LOGGER.info("setting the clock rate of {} to {}", node, rate);
+            hasWrongClock = true;
+            node.getMachine().getClock().setRate(rate, random.nextBoolean());
+            timer.runAtHeal(() -> correctClock(node));
+        });
+    }
+
+    /** Pauses a node with both of its clocks, as a hypervisor does. The wall clock is corrected after it resumes. */
+    void pauseNodeWithClocks() {
+        cluster.drawNode(node -> !hasWrongClock && node.isRunning()).ifPresent(node -> {
+            LOGGER.info("pausing {} with its clocks", node);
+            hasWrongClock = true;
+            SimulatedProcess process = node.getProcess();
+            SimulatedClock clock = node.getMachine().getClock();
+            process.pause();
+            clock.setRate(0, false);
+            // Another fault may resume or end the process first.
+            var pauseEnd = new CompletableFuture<Boolean>();
+            var _ = pauseEnd.thenRun(() -> clock.setRate(1, false));
+            process.getLoop(0).execute(() -> pauseEnd.complete(true));
+            process.addExitListener(() -> pauseEnd.complete(true));
             timer.runLater(() -> {
-                hasWrongClock = false;
-                setClockOffset(node, 0);
+                LOGGER.info("resuming {}", node);
+                pauseEnd.complete(true);
+                process.resume();
+                timer.runLater(() -> correctClock(node));
             });
         });
+    }
+
+    private void correctClock(SimulatedNode node) {
+        hasWrongClock = false;
+        node.getMachine().getClock().setRate(1, false);
+        setClockOffset(node, 0);
     }
 
     private static void setClockOffset(SimulatedNode node, long offsetMicros) {

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.workload;
 
+import dev.tutti.cluster.ClusterService;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -60,6 +61,7 @@ public final class Client {
     private final String address;
     private final EventLoop loop;
     private final DataService service;
+    private final ClusterService member;
     private final Set<RequestCallback<?>> pendingCallbacks = new LinkedHashSet<>();
     private boolean isConnected = true;
 
@@ -69,6 +71,7 @@ public final class Client {
         address = node.getAddress();
         loop = node.getProcess().getLoop(shard);
         service = node.getDataNode().getDataServices().get(shard);
+        member = node.getDataNode().getCluster();
         node.getProcess().addExitListener(() -> {
             isConnected = false;
             List.copyOf(pendingCallbacks).forEach(callback -> callback.onFailure(DISCONNECTED));
@@ -79,14 +82,14 @@ public final class Client {
         return isConnected;
     }
 
-    /** Writes the atoms that createAtoms returns for the coordinator's default timestamp. */
+    /** Writes the atoms that createAtoms returns for the coordinator's default timestamp, or for the true time where CQL requires a client's timestamp. */
     public CompletableFuture<Outcome> write(
             PartitionKey key, ConsistencyLevel consistency, LongFunction<List<Atom>> createAtoms) {
         Supplier<Span> span = history.beginSpan(address, consistency);
         var atoms = new ArrayList<Atom>();
         var clockErrorMicros = new long[1];
         return this.<WriteAcknowledgement>send(consistency, callback -> {
-                    long timestamp = service.generateTimestamp();
+                    long timestamp = member.getClockUncertaintyMicros() == 0 ? service.generateTimestamp() : cluster.getTrueWallMicros();
                     clockErrorMicros[0] = timestamp - cluster.getTrueWallMicros();
                     atoms.addAll(createAtoms.apply(timestamp));
                     service.write(new Mutation(key, RowCodec.encodeAtoms(atoms)), consistency, callback);
