@@ -109,6 +109,17 @@ class ClusterClockTest implements Clock {
         assertThat(clock.toWallMicros(clock.getMicros())).isEqualTo(getWallMicros());
     }
 
+    @Test
+    void keepsStampBoundOfPastMomentWhileSlowingDown() {
+        startAndJump(-YEAR, -YEAR, -YEAR);
+        elapsedMicros += 60 * SECOND;
+        long momentNanos = getMonotonicNanos();
+
+        tickFor(60 * SECOND, true);
+
+        assertThat(clock.getStampBound(momentNanos)).isGreaterThanOrEqualTo(START + 60 * SECOND);
+    }
+
     private void startAndJump(long localErrorMicros, long... peerErrorsMicros) {
         recordPeerErrors(0);
         clock.resumeFrom(0, Long.MAX_VALUE);

@@ -128,6 +128,49 @@ class SharedClockFaultTest {
                 .isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesExplicitTimestampThatMayBeAfterADropDuringAJump(boolean hasDropTimePassed) {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
+        setClockError(scenario.cluster.getNodes(), Duration.ofSeconds(50));
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+        execute(scenario, client, "ALTER TABLE music.pairs DROP value");
+        execute(scenario, client, "ALTER TABLE music.pairs ADD value int");
+        String using = " USING TIMESTAMP " + scenario.getTimestamp();
+        if (hasDropTimePassed) {
+            setClockError(scenario.cluster.getNodes(), Duration.ZERO);
+            scenario.simulation.runFor(Duration.ofMinutes(1));
+        }
+
+        for (String text : List.of("INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using, "DELETE value FROM music.pairs" + using + " WHERE key = 1")) {
+            assertThat(scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, text)).message()).as(text).contains("nothing was written");
+        }
+    }
+
+    /** Shows a limit; see journal/bug-undetectable-clock-errors.md. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void timestampFromFastClocksOutranksLaterWritesUntilItsTime(boolean isClientClock) {
+        var scenario = new Scenario(1, 3, 3);
+        Duration error = Duration.ofMinutes(2);
+        CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
+        setClockError(scenario.cluster.getNodes(), isClientClock ? Duration.ZERO : error);
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+        String using = isClientClock ? " USING TIMESTAMP " + (scenario.getTimestamp() + TimeUnit.MICROSECONDS.convert(error)) : "";
+        execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using);
+        setClockError(scenario.cluster.getNodes(), Duration.ZERO);
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+
+        execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 2)");
+        assertThat(execute(scenario, client, "SELECT value FROM music.pairs")).containsExactly(1);
+        scenario.simulation.runFor(error);
+        execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 3)");
+        assertThat(execute(scenario, client, "SELECT value FROM music.pairs")).containsExactly(3);
+    }
+
     private static List<Integer> execute(Scenario scenario, CqlClient client, String text) {
         CqlResponse response = scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, text));
         assertThat(response.message()).as(text).isEmpty();
