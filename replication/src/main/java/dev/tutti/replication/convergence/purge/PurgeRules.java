@@ -92,8 +92,8 @@ public final class PurgeRules {
 
     public RetentionPolicy createRetentionPolicy() {
         long fenceStamp = getFenceStamp();
-        // The wall time is lower only if stamps have followed wrong clocks that were corrected later.
-        long wallMicros = context.loop().getClock().getWallMicros();
+        // This is lower only if the clock is unconfirmed, or stamps have followed clocks that were corrected later.
+        long wallMicros = context.sealClock().getMinWallMicros();
         Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId = new HashMap<>();
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
             var watermarks = new KeyspaceWatermarks(createStamps(), createStamps());
