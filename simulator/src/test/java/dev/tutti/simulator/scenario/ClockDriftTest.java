@@ -101,7 +101,7 @@ class ClockDriftTest {
         requireSuccess(ALL, INSERT + "(3, 3) USING TTL 100");
         scenario.isolateNode(faultyNode);
         clock.setRate(1.083, false);
-        scenario.simulation.runFor(Duration.ofSeconds(300));
+        scenario.simulation.runFor(Duration.ofMinutes(5));
 
         for (String text : List.of(INSERT + "(4, 4)", SELECT + " WHERE key = 1", SELECT,
                 INSERT + "(4, 4) USING TTL 9 AND TIMESTAMP " + scenario.getTimestamp())) {
