@@ -187,7 +187,7 @@ public final class ClockMonitor {
         return isOnlyMember;
     }
 
-    void setOnlyMember(boolean newValue) {
+    public void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
             samples = new Sample[] {createSample(announcedSample, getElapsedMicros())};

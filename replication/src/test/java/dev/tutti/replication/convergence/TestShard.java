@@ -245,7 +245,10 @@ public final class TestShard {
 
     private static ClusterService createCluster(EventLoop loop, int nodeId, StartKind startKind) {
         Duration maxOffset = SETTINGS.maxClockOffset();
-        var clock = new ClusterClock(loop.getClock(), new ClockMonitor(loop.getClock(), maxOffset), maxOffset);
+        var monitor = new ClockMonitor(loop.getClock(), maxOffset);
+        // No peer confirms this clock, and an untrusted one purges nothing.
+        monitor.setOnlyMember(true);
+        var clock = new ClusterClock(loop.getClock(), monitor, maxOffset);
         clock.adoptPeerEstimate(loop.getClock().getWallMicros());
         return (ClusterService) Proxy.newProxyInstance(
                 ClusterService.class.getClassLoader(),
