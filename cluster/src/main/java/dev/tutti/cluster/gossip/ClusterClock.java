@@ -117,7 +117,8 @@ public final class ClusterClock {
         long momentMicros = monitor.getElapsedMicros() - elapsedMicros;
         long setbackMicros = Math.clamp(known.elapsedMicros() - momentMicros, 0, known.totalMicros());
         long nowMicros = Math.max(getLocalMicros(), peerEstimates.getHighestMicros() - maxOffsetMicros);
-        return Math.max(nowMicros - elapsedMicros + setbackMicros, Math.min(nowMicros, resumptionMicros)) + maxOffsetMicros;
+        return Math.max(nowMicros - elapsedMicros + setbackMicros, Math.min(nowMicros, resumptionMicros))
+                + maxOffsetMicros;
     }
 
     /** Returns what must be added to a recent stamp to get the wall time at which it was current. */

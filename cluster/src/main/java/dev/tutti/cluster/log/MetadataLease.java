@@ -70,9 +70,8 @@ public final class MetadataLease {
 
     /** Ends the lease after a pause that the monotonic clock does not show. */
     public void expire() {
-        long nowNanos = context.getNowNanos();
-        expiryNanos = nowNanos - context.toNanos(LEASE_INTERVALS);
-        confirmation = new Confirmation(nowNanos);
+        expiryNanos = context.getNowNanos() - context.toNanos(LEASE_INTERVALS);
+        confirmation = new Confirmation(context.getNowNanos());
         tick();
     }
 

@@ -140,7 +140,19 @@ public record ReadCommand(
     }
 
     public ReadCommand withNowSeconds(long newNowSeconds) {
-        return new ReadCommand(key, slices, isReversed, liveRowLimit, newNowSeconds, hiddenColumnIds, repairedStamp, hashedStamp, unselectedColumnMask, lastKeyColumnId, reservedBytes, workLimitBytes);
+        return new ReadCommand(
+                key,
+                slices,
+                isReversed,
+                liveRowLimit,
+                newNowSeconds,
+                hiddenColumnIds,
+                repairedStamp,
+                hashedStamp,
+                unselectedColumnMask,
+                lastKeyColumnId,
+                reservedBytes,
+                workLimitBytes);
     }
 
     public ReadCommand withReservedBytes(int newReservedBytes) {

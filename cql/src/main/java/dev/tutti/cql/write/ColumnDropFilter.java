@@ -68,8 +68,8 @@ final class ColumnDropFilter {
         long earliestMicros = drop.times().getEarliestMicros();
         if (atom.timestamp() > earliestMicros
                 || (isDefaultTimestamp
-                && !atom.isTombstone()
-                && atom.timestamp() > earliestMicros - MAX_CLOCK_OFFSET_MICROS)) {
+                        && !atom.isTombstone()
+                        && atom.timestamp() > earliestMicros - MAX_CLOCK_OFFSET_MICROS)) {
             throw CqlException.invalid(
                     "The request's timestamp " + atom.timestamp() + " is not after "
                             + dropMicros + ", when an earlier column " + drop.column()

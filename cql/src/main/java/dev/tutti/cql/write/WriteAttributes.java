@@ -1,13 +1,13 @@
 package dev.tutti.cql.write;
 
-import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.parser.CqlParser.UsingContext;
 import dev.tutti.cql.parser.CqlParser.UsingOptionContext;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;

@@ -54,7 +54,16 @@ public record ListCommand(
     }
 
     ListCommand withNowSeconds(long newNowSeconds) {
-        return new ListCommand(tableId, firstToken, lastToken, afterKey, rowLimit, partitionRowLimit, newNowSeconds, unselectedColumnMask, reservedBytes);
+        return new ListCommand(
+                tableId,
+                firstToken,
+                lastToken,
+                afterKey,
+                rowLimit,
+                partitionRowLimit,
+                newNowSeconds,
+                unselectedColumnMask,
+                reservedBytes);
     }
 
     public ListCommand withRowLimit(int newRowLimit) {

@@ -89,7 +89,9 @@ public final class Client {
         var atoms = new ArrayList<Atom>();
         var clockErrorMicros = new long[1];
         return this.<WriteAcknowledgement>send(consistency, callback -> {
-                    long timestamp = member.getClockUncertaintyMicros() == 0 ? service.generateTimestamp() : cluster.getTrueWallMicros();
+                    long timestamp = member.getClockUncertaintyMicros() == 0
+                            ? service.generateTimestamp()
+                            : cluster.getTrueWallMicros();
                     clockErrorMicros[0] = timestamp - cluster.getTrueWallMicros();
                     atoms.addAll(createAtoms.apply(timestamp));
                     service.write(new Mutation(key, RowCodec.encodeAtoms(atoms)), consistency, callback);

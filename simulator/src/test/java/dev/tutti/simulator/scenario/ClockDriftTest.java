@@ -103,9 +103,14 @@ class ClockDriftTest {
         clock.setRate(1.083, false);
         scenario.simulation.runFor(Duration.ofMinutes(5));
 
-        for (String text : List.of(INSERT + "(4, 4)", SELECT + " WHERE key = 1", SELECT,
+        for (String text : List.of(
+                INSERT + "(4, 4)",
+                SELECT + " WHERE key = 1",
+                SELECT,
                 INSERT + "(4, 4) USING TTL 9 AND TIMESTAMP " + scenario.getTimestamp())) {
-            assertThat(scenario.simulation.await(client.execute(ONE, text)).message()).as(text).contains(UNCONFIRMED_CLOCK);
+            assertThat(scenario.simulation.await(client.execute(ONE, text)).message())
+                    .as(text)
+                    .contains(UNCONFIRMED_CLOCK);
         }
         requireSuccess(ONE, INSERT + "(5, 5) USING TIMESTAMP " + scenario.getTimestamp());
         assertThat(requireSuccess(ONE, SELECT + " WHERE key IN (2, 3, 4, 5)")).containsExactlyInAnyOrder(2, 5);
@@ -135,7 +140,9 @@ class ClockDriftTest {
     private PartitionKey writeExpiringValue(int ttlSeconds) {
         PartitionKey key = scenario.createKey(0);
         long expirySeconds = TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()) + ttlSeconds;
-        scenario.writeToAll(key, Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), scenario.getTimestamp(), expirySeconds, 1));
+        scenario.writeToAll(
+                key,
+                Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), scenario.getTimestamp(), expirySeconds, 1));
         return key;
     }
 

@@ -144,8 +144,14 @@ class SharedClockFaultTest {
             scenario.simulation.runFor(Duration.ofMinutes(1));
         }
 
-        for (String text : List.of("INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using, "DELETE value FROM music.pairs" + using + " WHERE key = 1")) {
-            assertThat(scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, text)).message()).as(text).contains("nothing was written");
+        for (String text : List.of(
+                "INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using,
+                "DELETE value FROM music.pairs" + using + " WHERE key = 1")) {
+            assertThat(scenario.simulation
+                            .await(client.execute(ConsistencyLevel.QUORUM, text))
+                            .message())
+                    .as(text)
+                    .contains("nothing was written");
         }
     }
 
@@ -159,7 +165,9 @@ class SharedClockFaultTest {
         execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
         setClockError(scenario.cluster.getNodes(), isClientClock ? Duration.ZERO : error);
         scenario.simulation.runFor(RECOVERY_LIMIT);
-        String using = isClientClock ? " USING TIMESTAMP " + (scenario.getTimestamp() + TimeUnit.MICROSECONDS.convert(error)) : "";
+        String using = isClientClock
+                ? " USING TIMESTAMP " + (scenario.getTimestamp() + TimeUnit.MICROSECONDS.convert(error))
+                : "";
         execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using);
         setClockError(scenario.cluster.getNodes(), Duration.ZERO);
         scenario.simulation.runFor(RECOVERY_LIMIT);
