@@ -83,7 +83,7 @@ A third reviewer read every hunk that removed or altered a line of an existing t
 
 | Test | Change | Verdict |
 |---|---|---|
-| `CopyLossFaults` | A block image was restored across a reboot only if all peers had witnessed later | **Weaker; restored** for half of the restores of the three older faults. The rest, and the new fault, keep the new ways. 600 seeds pass, also with all such restores unconditional. As before, a seed can reach the [documented exception](../docs/guarantees.md#the-old-disk-that-goes-unnoticed) |
+| `CopyLossFaults` | A block image was restored across a reboot only if all peers had witnessed later | **Weaker; restored** for half of the restores of the three older faults. The rest, and the new fault, keep the new ways. 600 seeds pass, also with all such restores unconditional. As before, a seed can reach the [documented exception](bug-unnoticed-old-disk.md) |
 | `Supervisor` | Excused every "another process" stop of a node that had ever been resharded | **Weaker; tightened** to an epoch whose shard count differs from the node's. The error now names that count |
 | `SealClockTest` | Deleted with its class | **Weaker; restored** as `ClusterClockTest`. The scenarios did not isolate its six cases. A jump that all share is now followed after an hour, and a slew toward it no longer exists |
 | `ModelRun` | Accepted any listed partition without rows | **Weaker; tightened** to partitions with a row above the fragment size. A reader that omits others now fails it |

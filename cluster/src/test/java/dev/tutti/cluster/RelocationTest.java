@@ -155,12 +155,13 @@ class RelocationTest {
                 .hasMessageContaining("has started at address=" + copy.getAddress());
     }
 
-    @Test
-    void decidesNoEpochByVoteOfCopyWhileOriginalHasMajority() {
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void decidesNoEpochByVoteOfCopyWhileOriginalHasMajority(boolean trustsTimedProofs) {
         TestCluster cluster = TestCluster.start(3);
         Node original = cluster.get(1);
         Node copy = cluster.addNode(original.rack);
-        copy.trustsTimedDiskProofs = true;
+        copy.trustsTimedDiskProofs = trustsTimedProofs;
         copy.machine.getDisk().restore(original.machine.getDisk().createImage());
         cluster.isolate(List.of(original, cluster.get(2)));
 

@@ -1,0 +1,68 @@
+package dev.tutti.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** All three nodes are killed, and two return. Erasing the markers has the effect of a reboot. */
+class DiskProofTest {
+    private Path markerDirectory;
+    private TestCluster cluster;
+    private KeyValueTable table;
+
+    @AfterEach
+    void stopCluster() throws Exception {
+        try {
+            cluster.close();
+        } finally {
+            PathUtils.deleteDirectory(markerDirectory);
+        }
+    }
+
+    @Test
+    void servesByMarkersButWaitsForOverrideAfterReboot() throws Exception {
+        startAndKillCluster(false);
+        cluster.startNodes(1, 2);
+        table.assertRows(1, ConsistencyLevel.QUORUM);
+        cluster.runCql("CREATE TABLE test.other (key int PRIMARY KEY)").assertSuccess();
+
+        cluster.killNodes(1, 2);
+        PathUtils.cleanDirectory(markerDirectory);
+        cluster.startNodes(1, 2);
+        TestCluster.awaitCondition("the status names the override")
+                .untilAsserted(() -> assertThat(cluster.runCommand(1, "status").output())
+                        .contains("waiting for " + cluster.getNode(3).getAddress(), "run `tutti trust-disk`"));
+        assertThatThrownBy(() -> table.readRows(1, ConsistencyLevel.QUORUM)).hasStackTraceContaining("Unavailable");
+
+        cluster.runCommand(1, "trust-disk", "--all").assertSuccess();
+        table.assertRows(1, ConsistencyLevel.QUORUM);
+    }
+
+    @Test
+    void servesAfterRebootWithTimedProofs() throws Exception {
+        startAndKillCluster(true);
+        PathUtils.cleanDirectory(markerDirectory);
+        cluster.startNodes(1, 2);
+
+        table.assertRows(1, ConsistencyLevel.QUORUM);
+    }
+
+    private void startAndKillCluster(boolean trustsTimedProofs) throws Exception {
+        markerDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "tutti-test-");
+        Map<String, String> settings = Map.of(
+                "marker_directory", markerDirectory.toString(),
+                "trust_timed_disk_proofs", Boolean.toString(trustsTimedProofs));
+        cluster = TestCluster.start("disk-proof", 3, settings, false);
+        table = new KeyValueTable(cluster);
+        table.writeRows(0, 100, "first");
+        cluster.assertConvergence();
+        cluster.killNodes(1, 2, 3);
+    }
+}
