@@ -19,7 +19,7 @@ are then exactly as after a process restart at the moment of the image, from whi
 serves there serves here. [The guarantees](../docs/guarantees.md#old-disks) state this as an assumption, and
 `DiskProofTest.acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition` shows it.
 
-**Cost.** A process restart beside a node that has just failed serves only once gossip has that node down, after about 10 s. If a rack returns while a node is vouched, that node
+**Cost.** A process restart beside a node that has just failed serves only once gossip has that node down, after about 10 s. If a rack returns before any peer has checked a vouched node ([but not afterwards](bug-failing-start-ends-quorum.md)), that node
 serves nothing from the start of each peer's gossip until the end of its log replay. A peer that gossip has alive, but that no round reaches, keeps the proof withdrawn.
 
 **Tests.** `DiskProofTest` (`withdrawsProofOfRestoredMarkerWhenPeerBecomesReachable`, `withdrawsProofOfRestoredMarkerWhenPeerSendsRound`, `neverVotesWithRestoredMarkerThatPeerRefutes`),

@@ -3,6 +3,7 @@
 **Found by** a model-run test of old disks, on real processes.
 
 **Symptom.** A node detected that its directory was an old copy, and was restarted. It then learned of a keyspace that the copy lacked, and 100 of 100 QUORUM reads of it returned no row.
+A second test needed no restart: the node adopted the keyspace before its first table, and so took it for new. 537 of 1,000 reads were wrong, and `remove-node` made the loss permanent.
 
 **Cause.** A rollback was recorded only in the replicas that the old metadata knew. The start counted as confirmed, so the marker proved the next one, and with it the empty
 keyspace. Likewise, a disk whose known ranges had one copy was confirmed without any peer, and a wall clock that was behind made a lost keyspace look newer than the start.

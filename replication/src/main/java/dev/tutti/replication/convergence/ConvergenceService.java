@@ -383,7 +383,10 @@ public final class ConvergenceService implements Convergence {
                         .distinct()
                         .toList();
         disk.getMarkerChecks()
-                .setUncheckedNodes(context.rpc().getLocalEndpoint().shard(), nodes);
+                .setUncheckedNodes(
+                        context.rpc().getLocalEndpoint().shard(),
+                        nodes,
+                        table.getPeers().stream().anyMatch(peer -> peer.hasCheckedDisk()));
     }
 
     private void requestProgress() {

@@ -155,7 +155,8 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
                 replica.getReadReadiness() == ReadReadiness.VOUCHED
                         ? "restarted with a proven disk, so they answer when a quorum needs them"
                         : "restarted, and the marker counts once the disk is checked by "
-                                + String.join(", ", markerChecks.listAwaitedAddresses());
+                                + String.join(", ", markerChecks.listAwaitedAddresses())
+                                + " (stop a node whose start hangs or keeps failing)";
             case FILL_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")

@@ -2,6 +2,7 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -60,6 +61,30 @@ class RestartRecoveryTest {
         scenario.simulation.runFor(SETTLE_TIME);
 
         requireService(consistency);
+    }
+
+    @Test
+    void keepsQuorumByMarkerWhileStartOfThirdReplicaKeepsFailing() {
+        formCluster(3, 3);
+        SimulatedNode restarted = scenario.getNode(0);
+        SimulatedNode failing = scenario.getNode(2);
+        failing.getMachine().losePower();
+        restarted.getMachine().killProcess();
+        restarted.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        // Each start gossips, and ends before its shards have sent a round.
+        scenario.pauseRepair();
+        for (int startIndex = 0; startIndex < 3; startIndex++) {
+            failing.start();
+            scenario.simulation.runUntil(() ->
+                    restarted.getDataNode().getCluster().getNodeStatus(failing.getNodeId()) == NodeStatus.STARTING);
+            failing.getMachine().killProcess();
+            writeKeys(ConsistencyLevel.QUORUM, 1);
+            scenario.simulation.runFor(SETTLE_TIME);
+        }
+
+        requireService(ConsistencyLevel.QUORUM);
     }
 
     /** That peer checks no disk before the epoch, which needs the votes of all other running acceptors. */

@@ -34,6 +34,9 @@ public final class MarkerChecks {
     private final Map<String, Long> contactNanosByAddress = new ConcurrentHashMap<>();
     private volatile boolean hasUncheckedNode = true;
 
+    /** Whether the proof has counted at a time when a peer had checked the disk, so that quorums may rely on it. */
+    private volatile boolean isProofInUse;
+
     public MarkerChecks(ClusterService cluster, Clock clock, ConvergenceSettings settings, int shardCount) {
         this.cluster = cluster;
         this.clock = clock;
@@ -45,10 +48,17 @@ public final class MarkerChecks {
         return uncheckedNodesByShard.length();
     }
 
-    /** Replaces the nodes for which the shard waits. Each shard calls it from its own loop only. */
-    public void setUncheckedNodes(int shard, List<UncheckedNode> nodes) {
+    /**
+     * Replaces the nodes for which the shard waits. Each shard calls it from its own loop only.
+     *
+     * @param isCheckedByPeer whether any peer of the shard has checked the disk
+     */
+    public void setUncheckedNodes(int shard, List<UncheckedNode> nodes, boolean isCheckedByPeer) {
         if (!nodes.equals(uncheckedNodesByShard.getAndSet(shard, nodes))) {
             updateSummary();
+        }
+        if (isCheckedByPeer && !isProofInUse && mayServe()) {
+            isProofInUse = true;
         }
     }
 
@@ -59,9 +69,12 @@ public final class MarkerChecks {
         }
     }
 
-    /** Returns whether ranges may count toward quorums on the marker's proof. */
+    /**
+     * Returns whether ranges may count toward quorums on the marker's proof. Once that is in use, a starting node
+     * withdraws it only by a message of its shards, since a start that hangs or keeps failing never checks the disk.
+     */
     boolean mayServe() {
-        return !hasUncheckedNode || areAllUnreachable(true);
+        return !hasUncheckedNode || areAllUnreachable(!isProofInUse);
     }
 
     /**
@@ -78,7 +91,7 @@ public final class MarkerChecks {
                 .mapToObj(uncheckedNodesByShard::get)
                 .filter(Objects::nonNull)
                 .flatMap(List::stream)
-                .filter(node -> isReachable(node, true))
+                .filter(node -> isReachable(node, !isProofInUse))
                 .map(UncheckedNode::address)
                 .distinct()
                 .toList();
