@@ -8,6 +8,9 @@ public interface CqlConnection {
      */
     void receive(byte[] array, int offset, int length);
 
+    /** Returns how many bytes of an incomplete request are buffered. */
+    int getPartialRequestBytes();
+
     /** Returns whether the client has completed STARTUP and, where required, has logged in. */
     boolean isReady();
 

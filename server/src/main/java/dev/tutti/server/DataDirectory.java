@@ -8,8 +8,11 @@ import dev.tutti.server.config.NodeOptions;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -35,8 +38,15 @@ final class DataDirectory implements Closeable {
 
     /** Creates the directory if it is absent, and locks it. */
     static DataDirectory lock(FileSystem fileSystem, Path directory) throws IOException {
-        fileSystem.createDirectories(directory.toAbsolutePath());
+        if (!fileSystem.exists(directory)) {
+            fileSystem.createDirectories(directory.toAbsolutePath());
+            restrictPermissions(directory, "rwx------");
+        }
         Path path = directory.toRealPath();
+        // The operator chooses the mode of an existing directory, but this one holds the roles' password hashes.
+        Path metadataDirectory = path.resolve("cluster");
+        fileSystem.createDirectories(metadataDirectory);
+        restrictPermissions(metadataDirectory, "rwxrwx---");
         if (LOCKED_DIRECTORIES.add(path)) {
             FileChannel lockFile =
                     FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -47,6 +57,13 @@ final class DataDirectory implements Closeable {
             dataDirectory.close();
         }
         throw new ConfigurationException("data_directory=" + path + " is in use by another node");
+    }
+
+    private static void restrictPermissions(Path directory, String maxPermissions) throws IOException {
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);
+        if (permissions.retainAll(PosixFilePermissions.fromString(maxPermissions))) {
+            Files.setPosixFilePermissions(directory, permissions);
+        }
     }
 
     Path getPath() {

@@ -117,6 +117,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             CompletableFuture<Services> services =
                     stack.startServices(fileSystem, dataDirectory.getPath(), cluster -> relocatingCluster = cluster);
             Thread.ofPlatform().name("tutti-life-cycle").start(() -> runLifeCycle(services));
+            Thread.ofPlatform().daemon().name("tutti-credentials").start(this::reloadCredentialsUntilStopped);
         } catch (IOException | RuntimeException e) {
             stack.close();
             throw e;
@@ -263,6 +264,14 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
+    /** Also runs while the node waits for its peers, which an expired certificate may be the cause of. */
+    private void reloadCredentialsUntilStopped() {
+        while (stopSignal.sleep(RELOAD_INTERVAL)) {
+            stack.getTls().reloadCertificates();
+            stack.getAuthenticator().reloadAccounts();
+        }
+    }
+
     /** Returns when the node is to stop. */
     private void serve(Services services) throws IOException {
         var cluster = services.dataNode().getCluster();
@@ -298,8 +307,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         openClientPort(services);
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
             heapTuner.tuneHeap();
-            stack.getTls().reloadCertificates();
-            stack.getAuthenticator().reloadAccounts();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
         }
     }

@@ -4,6 +4,7 @@ import static dev.tutti.server.TestNetwork.FIRST_ADDRESS;
 import static dev.tutti.server.TestNetwork.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.server.api.AdminClient;
@@ -13,6 +14,7 @@ import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.ClusterCredentials;
+import dev.tutti.server.security.NodeCredentials.Account;
 import dev.tutti.server.warmup.WarmUp;
 import dev.tutti.server.warmup.WarmUp.Demand;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -74,6 +77,48 @@ class TuttiServerTest {
                 gate.complete(true);
             }
             waitUntil(admin::isReady);
+        }
+    }
+
+    @Test
+    void hidesItsFilesFromOtherUsers() throws IOException {
+        Path dataDirectory = configuration.node().dataDirectory();
+        startServer().close();
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory)))
+                .isEqualTo("rwx------");
+
+        Path metadataDirectory = dataDirectory.resolve("cluster");
+        Files.setPosixFilePermissions(metadataDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+        startServer().close();
+
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(metadataDirectory)))
+                .isEqualTo("rwxr-x---");
+    }
+
+    @Test
+    void reloadsPasswordsWhileItWaitsForItsSeed() throws Exception {
+        var credentials = new ClusterCredentials(directory.resolve("credentials"));
+        Path nodeDirectory =
+                credentials.generate(List.of(FIRST_ADDRESS)).getFirst().directory();
+        Path passwordFile = credentials.getPasswordFile(Account.ADMIN);
+        var options = new AdminClient.Options(
+                FIRST_ADDRESS,
+                configuration.admin().port(),
+                credentials.getCaFile(),
+                Account.ADMIN.getUserName(),
+                Files.readString(passwordFile).strip());
+        try (TuttiServer _ = TuttiServer.start(configuration.withOverrides(Map.of(
+                        "security.credentials_directory",
+                        nodeDirectory.toString(),
+                        "seeds",
+                        TestNetwork.SECOND_ADDRESS)));
+                var admin = new AdminClient(options)) {
+            assertThatThrownBy(admin::fetchMetrics).hasMessageContaining("still joining");
+
+            Files.delete(passwordFile);
+            var _ = credentials.generate(List.of(FIRST_ADDRESS));
+
+            waitUntil(() -> catchThrowable(admin::fetchMetrics).getMessage().contains("log in"));
         }
     }
 

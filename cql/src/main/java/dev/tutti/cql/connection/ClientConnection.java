@@ -84,6 +84,11 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     }
 
     @Override
+    public int getPartialRequestBytes() {
+        return decoder.getPartialFrameBytes();
+    }
+
+    @Override
     public boolean isReady() {
         return state == State.READY;
     }

@@ -56,6 +56,10 @@ public final class FrameDecoder {
         reservation = memory.createReservation(pool);
     }
 
+    public int getPartialFrameBytes() {
+        return partialFrame.length();
+    }
+
     /** Ignores all further input and releases the partial frame. */
     public void stop() {
         isStopped = true;

@@ -9,6 +9,8 @@ import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.Tls;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
@@ -21,6 +23,14 @@ import java.util.stream.IntStream;
 public final class ClientListener {
     /** @param channels the open connections, those still moving to loop included */
     private record Shard(int index, NettyEventLoop loop, Set<Channel> channels, ClientSocket.Buffers buffers) {}
+
+    /** Handles a reset that arrives while the channel moves to its shard, which Netty would log as a warning. */
+    private static final class ResetHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            Sockets.close(context.channel());
+        }
+    }
 
     /** A draining node must refuse connections by the time it closes idle ones, or their driver would use it again. */
     public static final long DRAIN_ACCEPT_PERIOD_NANOS = ConnectionDrain.IDLE_PERIOD_NANOS;
@@ -50,6 +60,7 @@ public final class ClientListener {
         serverChannel = Sockets.listen(controlLoop, address, channel -> {
             if (limiter.tryAdmit(channel)) {
                 channel.config().setAutoRead(false);
+                channel.pipeline().addLast(new ResetHandler());
                 Sockets.limitClientReads(channel);
                 // The channel can move only after its registration here has completed.
                 controlLoop.execute(() -> assignChannel(channel));
@@ -89,6 +100,7 @@ public final class ClientListener {
         shard.channels().add(channel);
         var _ = channel.closeFuture().addListener(_ -> shard.channels().remove(channel));
         Sockets.moveChannel(channel, shard.loop(), () -> {
+            channel.pipeline().remove(ResetHandler.class);
             tls.addClientListenerHandler(channel);
             channel.pipeline()
                     .addLast(new ClientSocket(

@@ -17,6 +17,8 @@ import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * grow the node's memory; if that lasts, it is disconnected. Confined to its shard's loop.
  */
 final class ClientSocket extends SocketHandler implements ClientChannel {
-    /** Above these shares of the socket buffers in use, a stalled connection is closed soon, and one with a backlog at once. */
+    /** Above these shares of the socket buffers in use, a stalled connection is closed soon, or as new output needs its buffers. */
     private static final double NO_STALL_BUFFER_SHARE = 0.4;
 
     private static final double NO_BACKLOG_BUFFER_SHARE = 0.7;
@@ -49,6 +51,9 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     static final class Buffers {
         private final byte[] input = new byte[INPUT_PIECE_BYTES];
         private final ArrayDeque<ByteWriter> spareOutputs = new ArrayDeque<>();
+
+        /** The sockets with a stall timeout, by the time of their last known progress. */
+        private final SequencedSet<ClientSocket> stalledSockets = new LinkedHashSet<>();
     }
 
     private final Buffers buffers;
@@ -58,6 +63,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     private final Runnable flushTask = this::flush;
     private final CqlConnection connection;
     private final Cancellable loginTimeout;
+    private final UploadTimeout uploadTimeout;
 
     /** The unsent responses of a client that does not keep up. */
     private final Reservation backlog;
@@ -86,6 +92,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
                 .setWriteBufferWaterMark(
                         new WriteBufferWaterMark(settings.maxOutputBytes() / 2 + 1, settings.maxOutputBytes() + 1));
         connection = open.apply(this);
+        uploadTimeout = new UploadTimeout(loop, settings.stallTimeoutNanos(), () -> Sockets.abort(channel));
         loginTimeout = loop.schedule(settings.loginTimeoutNanos(), () -> {
             if (!connection.isReady()) {
                 Sockets.abort(channel);
@@ -117,6 +124,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             input.readBytes(piece, 0, length);
             connection.receive(piece, 0, length);
         }
+        uploadTimeout.recordInput(inputBytes, connection.getPartialRequestBytes());
         int answeredBytes = output == null ? 0 : output.length() - previousLength;
         noteRequestSize(
                 inputBytes,
@@ -172,15 +180,32 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     }
 
     private void writeOutput(ByteWriter frames) {
-        if (getUnsentBytes() > 0 && Sockets.getUsedBufferShare() > NO_BACKLOG_BUFFER_SHARE) {
-            isClosing = true;
+        if (!buffers.stalledSockets.isEmpty() && Sockets.getUsedBufferShare() > NO_BACKLOG_BUFFER_SHARE) {
+            abortStalledSockets(frames.length());
+        }
+        if (!channel.isOpen()) {
             frames.clear();
-            Sockets.abort(channel);
         } else if (frames.length() > 0) {
             writtenBytes += frames.length();
             writeAndClear(frames);
             if (!writability.isDone()) {
                 backlog.forceResize(getUnsentBytes());
+            }
+            if (getUnsentBytes() > 0) {
+                startStallTimeout();
+            }
+        }
+    }
+
+    /** Frees byteCount of socket buffers, from the clients that have read nothing for longest. */
+    private void abortStalledSockets(long byteCount) {
+        for (long freedBytes = 0; freedBytes < byteCount && !buffers.stalledSockets.isEmpty(); ) {
+            ClientSocket socket = buffers.stalledSockets.getFirst();
+            socket.cancelStallTimeout();
+            if (socket.getUnsentBytes() > 0 || socket.isClosing) {
+                freedBytes += socket.getUnsentBytes();
+                socket.isClosing = true;
+                Sockets.abort(socket.channel);
             }
         }
     }
@@ -208,20 +233,22 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         boolean isWritable = channel.isWritable();
         channel.config().setAutoRead(isWritable);
+        uploadTimeout.restartTimeout();
+        if (!isClosing) {
+            cancelStallTimeout();
+            startStallTimeout();
+        }
         if (!isWritable && writability.isDone()) {
             writability = new CompletableFuture<>();
-            startStallTimeout();
         } else if (isWritable) {
             backlog.release();
             writability.complete(null);
-            if (!isClosing) {
-                cancelStallTimeout();
-            }
         }
     }
 
     private void startStallTimeout() {
         if (stallTimeout == null && channel.isOpen()) {
+            buffers.stalledSockets.addLast(this);
             scheduleStallCheck(settings.stallTimeoutNanos());
         }
     }
@@ -232,7 +259,15 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
         stallTimeout = loop.schedule(delayNanos, () -> {
             boolean isMemoryShort = loop.getMemory().hasSharedWaiters(MemoryPool.RESULT)
                     || Sockets.getUsedBufferShare() > NO_STALL_BUFFER_SHARE;
-            if (delayNanos == remainingNanos || (isMemoryShort && getSentBytes() <= sentBytes)) {
+            boolean hasProgressed = getSentBytes() > sentBytes;
+            if (hasProgressed) {
+                buffers.stalledSockets.addLast(this);
+            }
+            if (!isClosing && getUnsentBytes() == 0) {
+                cancelStallTimeout();
+            } else if (!isClosing && hasProgressed && channel.isWritable()) {
+                scheduleStallCheck(settings.stallTimeoutNanos());
+            } else if (delayNanos == remainingNanos || (isMemoryShort && !hasProgressed)) {
                 Sockets.abort(channel);
             } else {
                 scheduleStallCheck(remainingNanos - delayNanos);
@@ -256,6 +291,7 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
     protected void handleClose() {
         isClosing = true;
         loginTimeout.cancel();
+        uploadTimeout.cancel();
         cancelStallTimeout();
         connection.close();
         backlog.release();

@@ -1,6 +1,7 @@
 package dev.tutti.server.client;
 
 import static dev.tutti.server.TestNetwork.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,9 @@ import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.Tls;
 import dev.tutti.server.tuning.ProcessorAffinity;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +31,9 @@ class ClientListenerTest {
     private static final long LONG_TIMEOUT_NANOS = MINUTES.toNanos(10);
     private static final long SHORT_TIMEOUT_NANOS = MILLISECONDS.toNanos(300);
     private static final int MAX_CONNECTIONS = 4;
+
+    /** Input that ends with this byte leaves a request incomplete. */
+    private static final byte INCOMPLETE = 1;
 
     private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
     private final NodeThreads threads = new NodeThreads("test", 2, ProcessorAffinity.NONE, failure::complete);
@@ -45,13 +51,20 @@ class ClientListenerTest {
             shardIndexes.add(shardIndex);
             return new CqlConnection() {
                 private boolean isReady;
+                private int partialRequestBytes;
 
                 @Override
                 public void receive(byte[] array, int offset, int length) {
                     isReady = true;
                     receivedBytes.addAndGet(length);
+                    partialRequestBytes = array[offset + length - 1] == INCOMPLETE ? partialRequestBytes + length : 0;
                     channel.getOutput().writeBytes(array, offset, length);
                     channel.requestFlush();
+                }
+
+                @Override
+                public int getPartialRequestBytes() {
+                    return partialRequestBytes;
                 }
 
                 @Override
@@ -135,6 +148,59 @@ class ClientListenerTest {
     }
 
     @Test
+    void disconnectsAClientThatStallsWithinARequest() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, SHORT_TIMEOUT_NANOS);
+        Socket idle = connect();
+        Socket stalled = connect();
+        assertEchoes(idle);
+        assertEchoes(stalled);
+
+        stalled.getOutputStream().write(INCOMPLETE);
+
+        waitUntil(() -> listener.getConnectionCount() == 1);
+        assertEchoes(idle);
+    }
+
+    @Test
+    void disconnectsAClientThatDoesNotReadLessThanMaxOutputSize() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, SHORT_TIMEOUT_NANOS, 64 << 20);
+        Socket idle = connect();
+        Socket stalled = connect();
+        assertEchoes(idle);
+        assertEchoes(stalled);
+
+        // This exceeds the kernel's buffers.
+        writeUntilClosed(stalled, 32 << 20);
+
+        waitUntil(() -> listener.getConnectionCount() == 1);
+        assertEchoes(idle);
+    }
+
+    @Test
+    void logsNothingForResetConnections() throws IOException {
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        var log = new ByteArrayOutputStream();
+        PrintStream standardError = System.err;
+        System.setErr(new PrintStream(log, true, UTF_8));
+        try {
+            for (int i = 0; i < 2_000; i++) {
+                try (Socket socket = TestNetwork.connect(listener.getAddress().getPort())) {
+                    socket.setSoLinger(true, 0);
+                }
+            }
+            waitUntil(() -> listener.getConnectionCount() == 0);
+        } finally {
+            System.setErr(standardError);
+        }
+
+        assertThat(log.toString(UTF_8)
+                        .lines()
+                        .filter(line -> line.contains("Exception"))
+                        .findAny())
+                .isEmpty();
+    }
+
+    @Test
     void resumesReadingWhenTheClientCatchesUp() throws IOException {
         listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
         Socket socket = connect();
@@ -146,10 +212,14 @@ class ClientListenerTest {
     }
 
     private void listen(long loginTimeoutNanos, long stallTimeoutNanos) throws IOException {
+        listen(loginTimeoutNanos, stallTimeoutNanos, 1 << 20);
+    }
+
+    private void listen(long loginTimeoutNanos, long stallTimeoutNanos, int maxOutputBytes) throws IOException {
         listener = new ClientListener(
                 Sockets.createAddress(TestNetwork.FIRST_ADDRESS, 0),
                 new ClientSettings(
-                        MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, 1 << 20, stallTimeoutNanos, 0, 0),
+                        MAX_CONNECTIONS, MAX_CONNECTIONS, loginTimeoutNanos, maxOutputBytes, stallTimeoutNanos, 0, 0),
                 new Tls(SecuritySettings.DEFAULTS),
                 threads,
                 service);
@@ -167,9 +237,13 @@ class ClientListenerTest {
     }
 
     private static void writeUntilClosed(Socket socket) {
+        writeUntilClosed(socket, Long.MAX_VALUE);
+    }
+
+    private static void writeUntilClosed(Socket socket, long maxByteCount) {
         var block = new byte[1 << 16];
         try {
-            while (true) {
+            for (long byteCount = 0; byteCount < maxByteCount; byteCount += block.length) {
                 socket.getOutputStream().write(block);
             }
         } catch (IOException _) {

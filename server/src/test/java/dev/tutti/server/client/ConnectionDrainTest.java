@@ -42,6 +42,11 @@ class ConnectionDrainTest implements CqlConnection {
     public void receive(byte[] array, int offset, int length) {}
 
     @Override
+    public int getPartialRequestBytes() {
+        return 0;
+    }
+
+    @Override
     public boolean isReady() {
         return true;
     }
