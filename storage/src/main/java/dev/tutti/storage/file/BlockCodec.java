@@ -134,7 +134,7 @@ final class BlockCodec {
                 Bytes.computeChecksum(array, start + Integer.BYTES, blockLength - Integer.BYTES), seed, fileOffset);
     }
 
-    private static int bindChecksum(int checksum, long seed, long fileOffset) {
+    static int bindChecksum(int checksum, long seed, long fileOffset) {
         return checksum ^ (int) KeyHash.computeForBlock(seed, fileOffset);
     }
 }

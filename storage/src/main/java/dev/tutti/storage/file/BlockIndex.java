@@ -2,6 +2,8 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.rows.KeySelection;
@@ -18,6 +20,9 @@ import dev.tutti.storage.rows.KeySelection;
  *
  * An entry holds the <i>last</i> key of its block, with the row key {@link #PARTITION_END} if that partition ends
  * there. If the block ends with a fragment of a row, the entry also holds its last column.
+ *
+ * <p>An index from {@link LargeIndexReader} loads a long key whenever table and token do not decide a comparison. Its
+ * methods then throw as {@link BlockReader} does.
  */
 final class BlockIndex {
     static final byte[] PARTITION_END = RowSlice.ALL.end();
@@ -27,7 +32,10 @@ final class BlockIndex {
 
     static final int HAS_COLUMN = Integer.MIN_VALUE;
 
-    private static final int HEADER_BYTES = 8;
+    static final int HEADER_BYTES = 8;
+
+    private static final int DETACHED_KEY_HEAP_BYTES = 40;
+    private static final @Nullable DetachedKey[] NO_DETACHED_KEYS = new DetachedKey[0];
     private static final int TOKEN = 4;
     private static final int MAX_STAMP = 12;
     private static final int BLOCK_OFFSET = 20;
@@ -42,12 +50,40 @@ final class BlockIndex {
     private final int filterStart;
     private final int keysStart;
 
+    /** By entry; empty if content has all keys. */
+    private final @Nullable DetachedKey[] detachedKeys;
+
+    private final @Nullable KeyLoader keyLoader;
+    private final boolean mayBlock;
+
+    interface KeyLoader {
+        byte[] loadKey(int entry, DetachedKey key, boolean mayBlock);
+    }
+
     BlockIndex(byte[] content) {
+        this(content, NO_DETACHED_KEYS, null, false);
+    }
+
+    BlockIndex(byte[] content, @Nullable DetachedKey[] detachedKeys, @Nullable KeyLoader keyLoader, boolean mayBlock) {
+        this.detachedKeys = detachedKeys;
+        this.keyLoader = keyLoader;
+        this.mayBlock = mayBlock;
         this.content = content;
         entryCount = Bytes.getInt(content, 0);
         filterWordCount = Bytes.getInt(content, Integer.BYTES);
         filterStart = getEntryStart(entryCount);
-        keysStart = filterStart + filterWordCount * Long.BYTES;
+        keysStart = (int) computeKeysStart(content);
+    }
+
+    static long computeKeysStart(byte[] header) {
+        return HEADER_BYTES
+                + Integer.toUnsignedLong(Bytes.getInt(header, 0)) * ENTRY_BYTES
+                + Integer.toUnsignedLong(Bytes.getInt(header, Integer.BYTES)) * Long.BYTES;
+    }
+
+    /** Returns a view for an event loop, which throws {@link WouldBlockException} instead of waiting for a key. */
+    BlockIndex toNonBlocking() {
+        return mayBlock ? new BlockIndex(content, detachedKeys, keyLoader, false) : this;
     }
 
     static int selectFilterWord(long hash, int wordCount) {
@@ -73,7 +109,7 @@ final class BlockIndex {
     }
 
     int getSizeBytes() {
-        return content.length;
+        return content.length + detachedKeys.length * DETACHED_KEY_HEAP_BYTES;
     }
 
     int getEntryCount() {
@@ -177,6 +213,10 @@ final class BlockIndex {
         if (order != 0) {
             return order;
         }
+        if (findDetachedKey(entry) != null && key.bytes().length == 0 && rowKey.length == 0) {
+            // A search by token alone does no I/O.
+            return 1;
+        }
         ByteReader keys = openKey(entry);
         order = keys.compareSizedBytes(key.bytes());
         return order != 0 ? order : keys.compareSizedBytes(rowKey);
@@ -196,8 +236,26 @@ final class BlockIndex {
         return Bytes.getInt(content, getEntryStart(entry) + KEY_OFFSET);
     }
 
+    int getKeyOffset(int entry) {
+        return getKeyField(entry) & ~HAS_COLUMN;
+    }
+
+    static void setKeyOffset(byte[] content, int entry, int keyOffset) {
+        int fieldOffset = getEntryStart(entry) + KEY_OFFSET;
+        Bytes.putInt(content, fieldOffset, (Bytes.getInt(content, fieldOffset) & HAS_COLUMN) | keyOffset);
+    }
+
+    private @Nullable DetachedKey findDetachedKey(int entry) {
+        return detachedKeys.length == 0 ? null : detachedKeys[entry];
+    }
+
     private ByteReader openKey(int entry) {
-        int offset = keysStart + (getKeyField(entry) & ~HAS_COLUMN);
+        DetachedKey detachedKey = findDetachedKey(entry);
+        if (detachedKey != null) {
+            byte[] key = Objects.requireNonNull(keyLoader).loadKey(entry, detachedKey, mayBlock);
+            return new ByteReader(key, 0, key.length);
+        }
+        int offset = keysStart + getKeyOffset(entry);
         return new ByteReader(content, offset, content.length - offset);
     }
 }

@@ -1,6 +1,11 @@
 package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.runtime.FileHandle;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tutti.core.data.PartitionKey;
 import org.agrona.collections.LongArrayList;
 
@@ -12,8 +17,18 @@ final class BlockIndexBuilder {
     private final ByteWriter entries = new ByteWriter();
     private final ByteWriter keys = new ByteWriter();
     private final LongArrayList filterHashes = new LongArrayList();
+    private final List<KeyGap> keyGaps = new ArrayList<>();
+    private int detachedBytes;
+    private int lastKeyStart;
     private int entryCount;
     private long maxStamp = Long.MIN_VALUE;
+
+    /** A key that belongs at keysOffset of keys. */
+    private record KeyGap(int keysOffset, DetachedKey key) {}
+
+    interface ContentSink {
+        void appendBytes(byte[] source, int offset, int length) throws IOException;
+    }
 
     void addEntry(
             PartitionKey lastKey,
@@ -28,13 +43,46 @@ final class BlockIndexBuilder {
                 .writeLong(blockMaxStamp)
                 .writeLong(blockOffset)
                 .writeInt(blockLength)
-                .writeInt(keys.length() | (hasColumn ? BlockIndex.HAS_COLUMN : 0));
+                .writeInt(Math.addExact(keys.length(), detachedBytes) | (hasColumn ? BlockIndex.HAS_COLUMN : 0));
+        lastKeyStart = keys.length();
         keys.writeSizedBytes(lastKey.bytes()).writeSizedBytes(lastRowKey);
         if (hasColumn) {
             keys.writeVarInt(lastColumnId);
         }
         entryCount++;
         maxStamp = Math.max(maxStamp, blockMaxStamp);
+    }
+
+    /** Releases the last entry's key if it is long. The file has a copy of it that ends at copyEndOffset. */
+    void detachLastKey(long copyEndOffset) {
+        int length = keys.length() - lastKeyStart;
+        if (length >= DetachedKey.MIN_BYTES) {
+            int checksum = Bytes.computeChecksum(keys.array(), lastKeyStart, length);
+            keyGaps.add(new KeyGap(lastKeyStart, new DetachedKey(copyEndOffset - length, length, checksum)));
+            keys.truncate(lastKeyStart);
+            detachedBytes = Math.addExact(detachedBytes, length);
+        }
+    }
+
+    int getDetachedBytes() {
+        return detachedBytes;
+    }
+
+    int getKeyBytes() {
+        return keys.length();
+    }
+
+    /** Passes the stored form to sink in pieces, and reads the detached keys from file. Blocks. */
+    void streamContent(FileHandle file, ContentSink sink) throws IOException {
+        ByteWriter content = build();
+        int start = 0;
+        for (KeyGap gap : keyGaps) {
+            int end = content.length() - keys.length() + gap.keysOffset();
+            sink.appendBytes(content.array(), start, end - start);
+            sink.appendBytes(gap.key().readBytes(file), 0, gap.key().length());
+            start = end;
+        }
+        sink.appendBytes(content.array(), start, content.length() - start);
     }
 
     void addFilterHash(long hash) {
@@ -49,6 +97,7 @@ final class BlockIndexBuilder {
         return maxStamp;
     }
 
+    /** Returns the stored form, less the detached keys. */
     ByteWriter build() {
         var words = new long[Math.ceilDiv(filterHashes.size() * FILTER_BITS_PER_HASH, Long.SIZE)];
         filterHashes.forEachOrderedLong(

@@ -44,24 +44,43 @@ final class BlockReader {
         SortedFile file = source.file();
         BlockIndex index = file.getCachedSegment(segment);
         if (index != null) {
-            return index;
+            return restrictBlocking(index);
         }
-        BlockIndex root = file.getRoot();
+        BlockIndex root = getRoot(file);
         if (source.isDamaged(root.getBlockOffset(segment))) {
             return root.copyEntry(segment);
         }
-        var indexContent = new ByteWriter(root.getBlockLength(segment));
         try {
-            decode(file, root, segment, readStored(file, root, segment, segment), indexContent);
+            index = loadSegment(file, root, segment);
         } catch (IOException | MalformedDataException e) {
             throw file.describeDamage(root, segment, file.getLowerBound(), e);
         }
-        // BlockIndex ignores the array's unused end.
-        index = new BlockIndex(indexContent.array());
         if (shouldCache) {
             file.cacheSegment(segment, index);
         }
         return index;
+    }
+
+    private BlockIndex loadSegment(SortedFile file, BlockIndex root, int segment) throws IOException {
+        if (root.getBlockLength(segment) >= LargeIndexReader.MIN_BLOCK_BYTES) {
+            if (loopCache != null) {
+                throw new WouldBlockException();
+            }
+            return file.readSegmentIndex(segment);
+        }
+        var indexContent = new ByteWriter(root.getBlockLength(segment));
+        decode(file, root, segment, readStored(file, root, segment, segment), indexContent);
+        // BlockIndex ignores the array's unused end.
+        return new BlockIndex(indexContent.array());
+    }
+
+    /** Returns the file's root index, whose searches block only if this reader may. */
+    BlockIndex getRoot(SortedFile file) {
+        return restrictBlocking(file.getRoot());
+    }
+
+    private BlockIndex restrictBlocking(BlockIndex index) {
+        return loopCache == null ? index : index.toNonBlocking();
     }
 
     /** Returns whether the entry's block was read ahead. */

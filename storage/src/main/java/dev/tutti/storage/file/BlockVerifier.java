@@ -28,7 +28,7 @@ public final class BlockVerifier {
             if (indexOffset >= startOffset
                     && indexOffset < endOffset
                     && knownDamage.stream().noneMatch(block -> block.offset() == indexOffset)) {
-                verifySegment(file, indexOffset, root.getBlockLength(segment), knownDamage);
+                verifySegment(file, segment, knownDamage);
             }
         }
     }
@@ -53,8 +53,8 @@ public final class BlockVerifier {
     }
 
     private static void verifySegment(
-            SortedFile file, long indexOffset, int indexLength, List<DamagedBlock> knownDamage) throws IOException {
-        var index = new BlockIndex(file.readMetadataBlock(indexOffset, indexLength));
+            SortedFile file, int segment, List<DamagedBlock> knownDamage) throws IOException {
+        BlockIndex index = file.readSegmentIndex(segment);
         var buffer = new ByteWriter();
         for (int first = 0, end = 1; first < index.getEntryCount(); first = end++) {
             long offset = index.getBlockOffset(first);

@@ -39,7 +39,7 @@ public final class FilePartition implements RowChunks {
 
         /** Returns null if the filter excludes the partition. Reads no data block. */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key) {
-            BlockIndex root = source.file().getRoot();
+            BlockIndex root = reader.getRoot(source.file());
             int segment = root.findCeiling(key, Bytes.EMPTY);
             if (segment == root.getEntryCount()) {
                 return null;
@@ -94,7 +94,7 @@ public final class FilePartition implements RowChunks {
     }
 
     private void seekSegment(byte[] rowKey, int columnId) {
-        BlockIndex root = source.file().getRoot();
+        BlockIndex root = reader.getRoot(source.file());
         if (root.isContinued(segment, key) || (segment > 0 && root.isContinued(segment - 1, key))) {
             moveToSegment(root.findCeiling(key, rowKey, columnId));
         }
@@ -117,7 +117,7 @@ public final class FilePartition implements RowChunks {
         if (entry > 0) {
             return index.isContinued(--entry, key) && loadChunk(target);
         }
-        if (segment == 0 || !source.file().getRoot().isContinued(segment - 1, key)) {
+        if (segment == 0 || !reader.getRoot(source.file()).isContinued(segment - 1, key)) {
             return false;
         }
         moveToSegment(segment - 1);

@@ -102,7 +102,7 @@ final class FileScan implements PartitionIterator {
 
     private boolean loadNextBlock(@Nullable PartitionKey skippedKey) {
         SortedFile file = source.file();
-        BlockIndex root = file.getRoot();
+        BlockIndex root = reader.getRoot(file);
         if (skippedKey != null && index != null && index.isContinued(entry, skippedKey)) {
             // The next block to load is then the partition's last one, or the first of the segment that holds that.
             entry = index.findCeiling(skippedKey, BlockIndex.PARTITION_END) - 1;

@@ -55,7 +55,7 @@ public final class SortedFile {
         summary = Cbor.decode(readMetadataBlock(summaryOffset, trailer.summaryLength()), FileSummary.class);
         ranges = BitSet.valueOf(summary.rangeBits());
         rowBytes = summary.tables().stream().mapToLong(TableSummary::rowBytes).sum();
-        root = new BlockIndex(readMetadataBlock(summaryOffset - trailer.rootLength(), trailer.rootLength()));
+        root = readIndex(summaryOffset - trailer.rootLength(), trailer.rootLength(), this::loadRootKey);
         segments = new AtomicReferenceArray<>(root.getEntryCount());
     }
 
@@ -75,7 +75,38 @@ public final class SortedFile {
         }
     }
 
-    byte[] readMetadataBlock(long offset, int length) throws IOException {
+    private BlockIndex readIndex(long offset, int length, BlockIndex.KeyLoader keyLoader) throws IOException {
+        return length < LargeIndexReader.MIN_BLOCK_BYTES
+                ? new BlockIndex(readMetadataBlock(offset, length))
+                : new LargeIndexReader(this, offset, length).readIndex(keyLoader);
+    }
+
+    /** Blocks. */
+    BlockIndex readSegmentIndex(int segment) throws IOException {
+        return readIndex(
+                root.getBlockOffset(segment),
+                root.getBlockLength(segment),
+                (_, key, mayBlock) -> loadKey(segment, key, mayBlock));
+    }
+
+    private byte[] loadKey(int segment, DetachedKey key, boolean mayBlock) {
+        try {
+            return mayBlock ? key.readBytes(handle) : key.readCachedBytes(handle);
+        } catch (IOException | MalformedDataException e) {
+            throw describeDamage(root, segment, getLowerBound(), e);
+        }
+    }
+
+    /** Searches cannot skip a key of the root, so the copy that ends the segment's index replaces a damaged one. */
+    private byte[] loadRootKey(int segment, DetachedKey key, boolean mayBlock) {
+        try {
+            return loadKey(segment, key, mayBlock);
+        } catch (DamagedBlockException _) {
+            return loadKey(segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)), mayBlock);
+        }
+    }
+
+    private byte[] readMetadataBlock(long offset, int length) throws IOException {
         byte[] stored = readBytes(offset, length);
         var content = new ByteWriter();
         BlockCodec.decode(stored, 0, length, checksumSeed, offset, content);

@@ -9,6 +9,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.KeyHash;
 import java.io.IOException;
 import java.util.UUID;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a {@link SortedFile}. Methods block; use it from one thread at a time. */
@@ -18,6 +19,9 @@ public final class SortedFileWriter {
 
     /** A segment has one data block per this many bytes of block size: 128 blocks of 4 KiB. */
     private static final int BLOCK_BYTES_PER_SEGMENT_ENTRY = 32;
+
+    /** A segment also ends at this size of its keys, of which the writer holds three copies. */
+    private static final int MAX_SEGMENT_KEY_BYTES = 3 << 20;
 
     /** A row of this many blocks' size is not copied into block. */
     private static final int MIN_UNBUFFERED_BLOCK_COUNT = 16;
@@ -167,9 +171,11 @@ public final class SortedFileWriter {
         maxBlockBytes = Math.max(maxBlockBytes, block.length());
         block.clear();
         blockMaxStamp = Long.MIN_VALUE;
-        if (isLast || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
+        if (isLast || segment.getKeyBytes() >= MAX_SEGMENT_KEY_BYTES || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
             root.addEntry(
                     key, rowKey, columnId, segment.getMaxStamp(), getOffset(), appendBlock(segment.build(), false));
+            // The segment's index ends with the same key.
+            root.detachLastKey(getOffset());
             segment = new BlockIndexBuilder();
         }
         if (unwritten.length() >= SYNC_INTERVAL_BYTES && !isLast) {
@@ -184,6 +190,26 @@ public final class SortedFileWriter {
 
     private int appendBlock(ByteWriter content, boolean isCompressed) {
         return BlockCodec.encode(content, isCompressed, Trailer.computeChecksumSeed(uniqueId), getOffset(), unwritten);
+    }
+
+    /** Returns the length of the root's block. Its checksum comes first, so detached keys are read back twice. */
+    private int appendRoot() throws IOException {
+        if (root.getDetachedBytes() == 0) {
+            return appendBlock(root.build(), false);
+        }
+        writeUnwritten();
+        int contentLength = Math.addExact(root.build().length(), root.getDetachedBytes());
+        var checksum = new CRC32C();
+        checksum.update(new ByteWriter().writeInt(contentLength).toByteArray());
+        root.streamContent(output.openHandle(), checksum::update);
+        long seed = Trailer.computeChecksumSeed(uniqueId);
+        unwritten.writeInt(BlockCodec.bindChecksum((int) checksum.getValue(), seed, getOffset())).writeInt(contentLength);
+        root.streamContent(output.openHandle(), (source, offset, length) -> {
+            if (unwritten.writeBytes(source, offset, length).length() >= SYNC_INTERVAL_BYTES) {
+                writeAndSync();
+            }
+        });
+        return Math.addExact(BlockCodec.HEADER_BYTES, contentLength);
     }
 
     private void writeAndSync() throws IOException {
@@ -203,7 +229,7 @@ public final class SortedFileWriter {
         }
         endSection();
         finishBlock(lastKey, BlockIndex.PARTITION_END, BlockIndex.ROW_END, true);
-        int rootLength = appendBlock(root.build(), false);
+        int rootLength = appendRoot();
         int summaryLength = appendBlock(
                 new ByteWriter().writeBytes(Cbor.encode(summary.build(root.getMaxStamp(), maxBlockBytes, filtersRows))),
                 true);

@@ -45,7 +45,7 @@ final class UnfinishedFile {
         }
     }
 
-    private FileHandle openHandle() throws IOException {
+    FileHandle openHandle() throws IOException {
         if (handle == null) {
             handle = store.getFileSystem().open(store.getPath(fileId), FileSystem.Mode.WRITE);
         }
