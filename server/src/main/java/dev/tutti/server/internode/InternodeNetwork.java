@@ -158,7 +158,8 @@ public final class InternodeNetwork {
             if (attempt.isSuccess()) {
                 sendHandshake(channel, request);
             } else {
-                reader.getResult().completeExceptionally(attempt.cause());
+                // Netty calls this on its global executor if it could not create the socket, as on EMFILE.
+                transport.getLoop().execute(() -> reader.getResult().completeExceptionally(attempt.cause()));
             }
         });
         Consumer<Throwable> failureHandler = failure -> {

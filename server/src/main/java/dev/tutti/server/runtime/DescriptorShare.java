@@ -6,8 +6,8 @@ import io.netty.channel.unix.UnixChannel;
 import java.lang.management.ManagementFactory;
 
 /**
- * The share of the process's file descriptors up to which a port accepts connections. The rest is left to files, whose
- * failure to open would stop the node, and to the ports with a larger share.
+ * The share of the process's file descriptors up to which a port accepts connections. The rest is left to files, which
+ * {@link DescriptorCache} bounds, and to the ports with a larger share.
  */
 public enum DescriptorShare {
     CLIENTS(0.70),

@@ -22,7 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. */
 public final class DiskFileSystem implements FileSystem {
+    /** A file takes two descriptors, so read-only files get 10% of the limit; see {@link DescriptorShare}. */
+    private static final int DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE = 20;
+
+    private final DescriptorCache descriptors;
     private volatile @Nullable StandbyFiles standbyFiles;
+
+    public DiskFileSystem() {
+        this(DescriptorShare.DESCRIPTOR_LIMIT / DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE);
+    }
+
+    DiskFileSystem(long maxReadOnlyFileCount) {
+        descriptors = new DescriptorCache(maxReadOnlyFileCount, file -> openDescriptors(file, Mode.READ));
+    }
 
     /** Lets {@link #replaceAtomically} work without free space within directory, which the caller has locked. */
     public void createStandbyFiles(Path directory) throws IOException {
@@ -48,6 +60,12 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public FileHandle open(Path file, Mode mode) throws IOException {
+        return mode == Mode.READ
+                ? descriptors.openFile(file)
+                : descriptors.openWithRetry(file, path -> openDescriptors(path, mode));
+    }
+
+    private static FileHandle openDescriptors(Path file, Mode mode) throws IOException {
         FileChannel channel = switch (mode) {
             case READ -> FileChannel.open(file, READ);
             case WRITE -> openOrCreate(file);
@@ -86,7 +104,7 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public List<String> list(Path directory) throws IOException {
-        try (Stream<Path> entries = Files.list(directory)) {
+        try (Stream<Path> entries = descriptors.openWithRetry(directory, Files::list)) {
             return entries.map(entry -> entry.getFileName().toString()).sorted().toList();
         }
     }
@@ -102,6 +120,8 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public void rename(Path source, Path target) throws IOException {
+        descriptors.pinFiles(source);
+        descriptors.pinFiles(target);
         try {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException e) {
@@ -129,12 +149,13 @@ public final class DiskFileSystem implements FileSystem {
 
     @Override
     public void delete(Path file) throws IOException {
+        descriptors.pinFiles(file);
         Files.deleteIfExists(file);
     }
 
     @Override
     public void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
+        try (FileChannel channel = descriptors.openWithRetry(directory, path -> FileChannel.open(path, READ))) {
             channel.force(true);
         }
     }

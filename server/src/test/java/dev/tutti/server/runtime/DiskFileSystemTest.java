@@ -9,12 +9,15 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.FileSystem.Mode;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -70,6 +73,52 @@ class DiskFileSystemTest {
             }
         }
         return flags;
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void boundsDescriptorsOfReadOnlyFiles() throws IOException {
+        int maxOpenCount = 2;
+        var limited = new DiskFileSystem(maxOpenCount);
+        var files = new ArrayList<Path>();
+        var handles = new ArrayList<FileHandle>();
+        for (byte index = 0; index < 20; index++) {
+            files.add(Files.write(directory.resolve("data" + index), new byte[] {index}).toRealPath());
+            handles.add(limited.open(files.getLast(), Mode.READ));
+        }
+        int descriptorCount = 0;
+        for (Path file : files) {
+            descriptorCount += listDescriptorFlags(file).size();
+        }
+        assertThat(descriptorCount).isLessThanOrEqualTo(2 * maxOpenCount);
+
+        limited.delete(files.get(0));
+        limited.rename(files.get(1), files.get(2));
+
+        var content = new byte[1];
+        for (byte index = 0; index < 20; index++) {
+            try (FileHandle handle = handles.get(index)) {
+                handle.read(0, content, 0, 1);
+                assertThat(content).containsExactly(index);
+            }
+        }
+        assertThatThrownBy(handles.getFirst()::getSize).isInstanceOf(ClosedChannelException.class);
+    }
+
+    @Test
+    void retriesOpenWhileNoDescriptorIsFree() throws IOException {
+        Path file = Files.createFile(directory.resolve("data"));
+        var attemptCount = new AtomicInteger();
+        var cache = new DescriptorCache(1, path -> {
+            if (attemptCount.incrementAndGet() < 3) {
+                throw new FileSystemException(path.toString(), null, "Too many open files");
+            }
+            return fileSystem.open(path, Mode.READ);
+        });
+
+        try (FileHandle handle = cache.openFile(file)) {
+            assertThat(handle.getSize()).isZero();
+        }
     }
 
     @Test
