@@ -48,6 +48,7 @@ public final class Rpc {
 
     private final EventLoop loop;
     private final Transport transport;
+    private final LargeResponses largeResponses;
     private final Map<String, Registration<?, ?>> registrations = new HashMap<>();
     private final Map<Long, Call<?>> calls = new LinkedHashMap<>();
     private final ByteWriter message = new ByteWriter();
@@ -58,6 +59,7 @@ public final class Rpc {
     public Rpc(EventLoop loop, Transport transport) {
         this.loop = loop;
         this.transport = transport;
+        largeResponses = new LargeResponses(loop, this);
         nextCallId = loop.getRandom().nextLong();
         transport.setHandler(MessageType.RPC_REQUEST, this::handleRequest);
         transport.setHandler(MessageType.RPC_RESPONSE, this::handleResponse);
@@ -102,8 +104,12 @@ public final class Rpc {
         loop.requireSuccess(response.handleAsync(
                 (value, failure) -> {
                     message.clear().writeLong(callId).writeBoolean(failure == null);
-                    message.writeBytes(Cbor.encode(failure == null ? value : describeFailure(failure)));
-                    return transport.send(sender, MessageType.RPC_RESPONSE, message);
+                    byte[] body = Cbor.encode(failure == null ? value : describeFailure(failure));
+                    if (failure == null && body.length > Transport.MAX_PAYLOAD_BYTES - message.length()) {
+                        message.clear().writeLong(callId).writeBoolean(false);
+                        body = Cbor.encode(largeResponses.retainResponse(sender, callId, body));
+                    }
+                    return transport.send(sender, MessageType.RPC_RESPONSE, message.writeBytes(body));
                 },
                 loop));
     }
@@ -117,7 +123,12 @@ public final class Rpc {
     private void handleResponse(Endpoint sender, ByteReader payload) {
         long callId = payload.readLong();
         if (!payload.readBoolean()) {
-            failCall(callId, "failed: " + decodeRemainder(payload, String.class));
+            String reason = decodeRemainder(payload, String.class);
+            if (reason.equals(LargeResponses.FAILURE_REASON)) {
+                fetchLargeResponse(callId);
+            } else {
+                failCall(callId, "failed: " + reason);
+            }
             return;
         }
         Call<?> call = calls.remove(callId);
@@ -125,6 +136,22 @@ public final class Rpc {
             call.timeout().cancel();
             loop.runNamed(call.method().name() + " response", () -> call.complete(payload));
         }
+    }
+
+    /** Each part has a timeout of its own, which replaces that of the call. */
+    private void fetchLargeResponse(long callId) {
+        Call<?> call = calls.remove(callId);
+        if (call == null) {
+            return;
+        }
+        call.timeout().cancel();
+        var _ = largeResponses.fetchResponse(call.target(), callId).whenComplete((payload, failure) -> {
+            if (failure == null) {
+                call.complete(payload);
+            } else {
+                call.fail("failed: " + describeFailure(failure));
+            }
+        });
     }
 
     private void failCalls(Endpoint target) {

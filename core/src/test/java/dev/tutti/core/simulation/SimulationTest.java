@@ -7,6 +7,8 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcMethod;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,20 @@ class SimulationTest {
             throw new IllegalStateException("expected");
         });
         assertThatThrownBy(() -> simulation.runFor(Duration.ofSeconds(1))).hasRootCauseMessage("expected");
+    }
+
+    @Test
+    void deliversResponsesAboveMessageLimit() {
+        var method = new RpcMethod<>("large", String.class, byte[].class);
+        var expected = new byte[Transport.MAX_PAYLOAD_BYTES + 1];
+        new Random(1).nextBytes(expected);
+        startEchoServer(simulation.addMachine("large").startProcess())
+                .register(method, (_, _) -> CompletableFuture.completedFuture(expected));
+
+        for (int callIndex = 0; callIndex < 3; callIndex++) {
+            byte[] response = simulation.await(client.call(new Endpoint("large", 0), method, "", TIMEOUT_NANOS));
+            assertThat(Arrays.mismatch(response, expected)).isEqualTo(-1);
+        }
     }
 
     private CompletableFuture<String> callServer() {
