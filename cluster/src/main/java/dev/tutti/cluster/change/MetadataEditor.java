@@ -80,6 +80,12 @@ public final class MetadataEditor {
         return new ClusterMetadata(editor.draft.toSnapshot());
     }
 
+    boolean hasTable(String keyspaceName, String tableName) {
+        return SchemaEditor.findKeyspace(draft, keyspaceName)
+                .flatMap(keyspace -> new SchemaEditor(draft).findTable(keyspace, tableName))
+                .isPresent();
+    }
+
     /** @throws ChangeFailedException if the change is rejected, which leaves the editor as it was */
     public void applyChange(MetadataChange change) {
         switch (change) {

@@ -315,7 +315,7 @@ final class SchemaEditor {
         require(value <= limit, INVALID, parameter + "=" + value + " exceeds the limit of " + limit);
     }
 
-    private static Optional<KeyspaceMetadata> findKeyspace(Draft draft, String name) {
+    static Optional<KeyspaceMetadata> findKeyspace(Draft draft, String name) {
         return draft.keyspaces.values().stream()
                 .filter(keyspace -> keyspace.name().equals(name))
                 .findFirst();
@@ -326,7 +326,7 @@ final class SchemaEditor {
                 .orElseThrow(() -> new ChangeFailedException(NOT_FOUND, "keyspace " + name + " does not exist"));
     }
 
-    private Optional<TableMetadata> findTable(KeyspaceMetadata keyspace, String name) {
+    Optional<TableMetadata> findTable(KeyspaceMetadata keyspace, String name) {
         return draft.tables.values().stream()
                 .filter(table ->
                         table.keyspaceId() == keyspace.id() && table.name().equals(name))

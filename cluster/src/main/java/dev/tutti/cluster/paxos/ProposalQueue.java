@@ -6,6 +6,7 @@ import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaBudget;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -94,11 +95,12 @@ final class ProposalQueue {
         waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, clusterMicros, downNodeIds);
+        var budget = new SchemaBudget(base, context.log().getEncodedHead().length, Runtime.getRuntime().maxMemory());
         var changes = new ArrayList<MetadataChange>();
         for (Proposal proposal : offered) {
             try {
                 proposal.precondition.accept(base);
-                editor.applyChange(proposal.change);
+                budget.applyChange(editor, proposal.change);
                 proposal.rejection = null;
                 changes.add(proposal.change);
             } catch (ChangeFailedException e) {

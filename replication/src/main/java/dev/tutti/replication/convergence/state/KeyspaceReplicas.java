@@ -54,7 +54,7 @@ public final class KeyspaceReplicas {
 
     private final int shardCount;
     private final @Nullable RangeReplica[] replicasByRange;
-    private final Map<Integer, RunningImports> importsByRange = new HashMap<>();
+    private final @Nullable RunningImports[] importsBySlot;
     private final int[] countsByState = new int[ReplicaState.ALL.size()];
 
     // Requests read these two instead of the replicas, which are too large to stay in the processor's cache.
@@ -72,6 +72,7 @@ public final class KeyspaceReplicas {
         this.keyspaceId = keyspaceId;
         this.shardCount = shardCount;
         replicasByRange = new RangeReplica[rangeCount];
+        importsBySlot = new RunningImports[Math.ceilDiv(rangeCount, shardCount)];
         durableWatermarksByRange = new long[rangeCount];
         sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, seal);
     }
@@ -86,7 +87,12 @@ public final class KeyspaceReplicas {
     }
 
     public RunningImports getImports(int range) {
-        return importsByRange.computeIfAbsent(range, _ -> new RunningImports());
+        RunningImports imports = importsBySlot[getSlot(range)];
+        if (imports == null) {
+            imports = new RunningImports();
+            importsBySlot[getSlot(range)] = imports;
+        }
+        return imports;
     }
 
     /** Returns the replicas in ascending order. The list is never modified. */

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This shard's copy of one range of one keyspace. Only this class changes its {@link ReplicaState} and its stamps.
@@ -48,8 +49,8 @@ public final class RangeReplica {
     /** The transfers into the range. */
     public final RunningImports imports;
 
-    /** The watermark at the start of each running transfer into this copy, oldest first. */
-    private final LongArrayList pinnedWatermarks = new LongArrayList(2, LongArrayList.DEFAULT_NULL_VALUE);
+    /** The watermark at the start of each running transfer into this copy, oldest first; null if none runs. */
+    private @Nullable LongArrayList pinnedWatermarks;
 
     private ReplicaColumns columns;
     private int row;
@@ -367,7 +368,7 @@ public final class RangeReplica {
         links.forEach(Link::retire);
         var newLinks = new ArrayList<Link>(peers.size());
         peers.forEach(peer -> newLinks.add(new Link(this, peer, random.nextLong())));
-        links = newLinks;
+        links = List.copyOf(newLinks);
         imports.markAllStale();
         total.replaceSalt(random);
     }
@@ -489,14 +490,19 @@ public final class RangeReplica {
 
     /** Keeps purging at the present watermark until {@link #unpinWatermark} is called with the result. */
     public long pinWatermark() {
+        if (pinnedWatermarks == null) {
+            pinnedWatermarks = new LongArrayList();
+        }
         pinnedWatermarks.addLong(getDurableWatermark());
         columns.set(PINNED_WATERMARK, row, pinnedWatermarks.getLong(0));
         return getDurableWatermark();
     }
 
     public void unpinWatermark(long pin) {
-        pinnedWatermarks.removeLong(pin);
-        columns.set(PINNED_WATERMARK, row, pinnedWatermarks.isEmpty() ? Long.MAX_VALUE : pinnedWatermarks.getLong(0));
+        if (pinnedWatermarks != null && pinnedWatermarks.removeLong(pin) && pinnedWatermarks.isEmpty()) {
+            pinnedWatermarks = null;
+        }
+        columns.set(PINNED_WATERMARK, row, pinnedWatermarks == null ? Long.MAX_VALUE : pinnedWatermarks.getLong(0));
     }
 
     // Write totals.
