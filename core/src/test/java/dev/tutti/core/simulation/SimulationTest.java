@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.core.runtime.Transport;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
