@@ -19,8 +19,8 @@ class LongKeyTest {
     private static final int ROW_COUNT = 160;
     private static final int MAX_INDEX_BYTES = 1 << 20;
 
-    private final EngineFixture fixture = new EngineFixture(
-            1, StorageSettings.createDefault(EngineFixture.RANGE_COUNT, 1L << 30));
+    private final EngineFixture fixture =
+            new EngineFixture(1, StorageSettings.createDefault(EngineFixture.RANGE_COUNT, 1L << 30));
 
     @ParameterizedTest
     @CsvSource({"65000, 65000, 1", "65000, 65000, 16", "65000, 0, 160", "0, 65000, 2"})
@@ -32,7 +32,8 @@ class LongKeyTest {
                     createKey(partitionKeyBytes, row % partitionCount),
                     createRowKey(rowKeyBytes, row),
                     timestamp,
-                    writer -> writer.writeCell(TestMutations.COLUMN_ID, null, timestamp, Atoms.NO_EXPIRY, value, 0, value.length));
+                    writer -> writer.writeCell(
+                            TestMutations.COLUMN_ID, null, timestamp, Atoms.NO_EXPIRY, value, 0, value.length));
             fixture.write(mutation);
             if (row % (ROW_COUNT / 2) == 0) {
                 fixture.await(fixture.engine.flush());
@@ -44,8 +45,10 @@ class LongKeyTest {
         for (int row = 1; row <= ROW_COUNT; row++) {
             byte[] rowKey = createRowKey(rowKeyBytes, row);
             var slice = new RowSlice(rowKey, RowKeys.computeSuccessor(rowKey));
-            var command = new ReadCommand(createKey(partitionKeyBytes, row % partitionCount), List.of(slice), row % 2 == 0, 1, 0);
-            RowCursor rows = new RowCursor().reset(fixture.await(fixture.startRead(command)).rows());
+            var command = new ReadCommand(
+                    createKey(partitionKeyBytes, row % partitionCount), List.of(slice), row % 2 == 0, 1, 0);
+            RowCursor rows = new RowCursor()
+                    .reset(fixture.await(fixture.startRead(command)).rows());
             assertThat(rows.next()).isTrue();
             assertThat(rows.copyKey()).isEqualTo(rowKey);
         }
@@ -61,6 +64,9 @@ class LongKeyTest {
     }
 
     private static byte[] createKeyBytes(int prefixBytes, int suffix) {
-        return new ByteWriter().writeBytes(new byte[prefixBytes]).writeInt(suffix).toByteArray();
+        return new ByteWriter()
+                .writeBytes(new byte[prefixBytes])
+                .writeInt(suffix)
+                .toByteArray();
     }
 }

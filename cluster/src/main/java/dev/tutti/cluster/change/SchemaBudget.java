@@ -33,21 +33,26 @@ public final class SchemaBudget {
         this.metadataBytes = metadataBytes;
         rangeCount = base.getIdentity().rangeCount();
         nodeCount = base.getNodes().size();
-        base.getSnapshot().schema().keyspaces().forEach(keyspace -> factorsByKeyspace.put(keyspace.name(), keyspace.replication().factor()));
+        base.getSnapshot()
+                .schema()
+                .keyspaces()
+                .forEach(keyspace -> factorsByKeyspace.put(
+                        keyspace.name(), keyspace.replication().factor()));
     }
 
     /** @throws ChangeFailedException if this or editor rejects the change, which then is not counted */
     public void applyChange(MetadataEditor editor, MetadataChange change) {
         switch (change) {
-            case SchemaChange.CreateKeyspace(var keyspace, var replication) when !factorsByKeyspace.containsKey(keyspace) ->
+            case SchemaChange.CreateKeyspace(var keyspace, var replication)
+            when !factorsByKeyspace.containsKey(keyspace) ->
                 applyFactor(editor, change, keyspace, replication.factor());
             case SchemaChange.AlterKeyspace(var keyspace, var replication, var _)
-                    when replication.factor() > factorsByKeyspace.getOrDefault(keyspace, Integer.MAX_VALUE) ->
+            when replication.factor() > factorsByKeyspace.getOrDefault(keyspace, Integer.MAX_VALUE) ->
                 applyFactor(editor, change, keyspace, replication.factor());
-            case SchemaChange.CreateTable creation when !editor.hasTable(creation.keyspace(), creation.table()) ->
-                applyDefinition(editor, change);
-            case SchemaChange.AlterTableOptions alteration when alteration.comment() != null && !alteration.comment().isEmpty() ->
-                applyDefinition(editor, change);
+            case SchemaChange.CreateTable creation
+            when !editor.hasTable(creation.keyspace(), creation.table()) -> applyDefinition(editor, change);
+            case SchemaChange.AlterTableOptions alteration
+            when alteration.comment() != null && !alteration.comment().isEmpty() -> applyDefinition(editor, change);
             case SchemaChange.AddColumns _, TypeChange.CreateType _, TypeChange.AddField _, TypeChange.RenameFields _ ->
                 applyDefinition(editor, change);
             default -> editor.applyChange(change);
@@ -57,7 +62,8 @@ public final class SchemaBudget {
     private void applyFactor(MetadataEditor editor, MetadataChange change, String keyspace, int factor) {
         var factors = new HashMap<>(factorsByKeyspace);
         factors.put(keyspace, factor);
-        long replicaBytes = factors.values().stream().mapToLong(this::estimateReplicaBytes).sum();
+        long replicaBytes =
+                factors.values().stream().mapToLong(this::estimateReplicaBytes).sum();
         requireWithinHeap(
                 "the state of keyspaceCount=" + factors.size() + " keyspaces with cluster.range_count=" + rangeCount,
                 replicaBytes,

@@ -95,7 +95,10 @@ final class ProposalQueue {
         waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, clusterMicros, downNodeIds);
-        var budget = new SchemaBudget(base, context.log().getEncodedHead().length, Runtime.getRuntime().maxMemory());
+        var budget = new SchemaBudget(
+                base,
+                context.log().getEncodedHead().length,
+                Runtime.getRuntime().maxMemory());
         var changes = new ArrayList<MetadataChange>();
         for (Proposal proposal : offered) {
             try {

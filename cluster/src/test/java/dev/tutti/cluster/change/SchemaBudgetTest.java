@@ -40,9 +40,11 @@ class SchemaBudgetTest {
         Consumer<MetadataChange> editor = createEditor(16, HEAP_BYTES / 24 - 2000);
         createKeyspaces(editor, 1);
 
-        assertThatThrownBy(() -> IntStream.range(0, 100).forEach(index -> editor.accept(createTable("keyspace0", "table" + index))))
+        assertThatThrownBy(() -> IntStream.range(0, 100)
+                        .forEach(index -> editor.accept(createTable("keyspace0", "table" + index))))
                 .hasMessageContaining("the cluster's metadata would take");
-        assertThatThrownBy(() -> editor.accept(createTable("keyspace0", "table0"))).hasMessageContaining("already exists");
+        assertThatThrownBy(() -> editor.accept(createTable("keyspace0", "table0")))
+                .hasMessageContaining("already exists");
         editor.accept(new SchemaChange.DropTable("keyspace0", "table0"));
     }
 

@@ -48,7 +48,8 @@ final class LargeResponses {
         // A duplicate of the request must not replace a response that is being fetched.
         if (!responses.containsKey(key)) {
             if (responses.size() >= MAX_RETAINED_COUNT) {
-                return "maxRetainedCount=" + MAX_RETAINED_COUNT + " responses above the message limit are being fetched";
+                return "maxRetainedCount=" + MAX_RETAINED_COUNT
+                        + " responses above the message limit are being fetched";
             }
             rpc.register(FETCH_PART, this::servePart);
             putResponse(key, response);
@@ -57,7 +58,8 @@ final class LargeResponses {
     }
 
     private void putResponse(CallKey key, byte[] response) {
-        responses.put(key, new RetainedResponse(response, loop.schedule(PART_TIMEOUT_NANOS, () -> responses.remove(key))));
+        responses.put(
+                key, new RetainedResponse(response, loop.schedule(PART_TIMEOUT_NANOS, () -> responses.remove(key))));
     }
 
     private CompletableFuture<Part> servePart(Endpoint caller, PartRequest request) {
@@ -74,15 +76,19 @@ final class LargeResponses {
         } else {
             putResponse(key, bytes);
         }
-        return CompletableFuture.completedFuture(new Part(bytes.length, Arrays.copyOfRange(bytes, request.offset(), end)));
+        return CompletableFuture.completedFuture(
+                new Part(bytes.length, Arrays.copyOfRange(bytes, request.offset(), end)));
     }
 
     /** Returns the encoded response that target retains for callId, or fails with {@link RpcException}. */
     CompletableFuture<ByteReader> fetchResponse(Endpoint target, long callId) {
         return fetchPart(target, callId, 0).thenCompose(first -> {
             var content = new ByteWriter(first.totalLength()).writeBytes(first.bytes());
-            return Futures.repeatWhile(loop, () -> fetchPart(target, callId, content.length())
-                            .thenApply(part -> content.writeBytes(part.bytes()).length() < first.totalLength()))
+            return Futures.repeatWhile(
+                            loop,
+                            () -> fetchPart(target, callId, content.length())
+                                    .thenApply(part ->
+                                            content.writeBytes(part.bytes()).length() < first.totalLength()))
                     .thenApply(_ -> new ByteReader(content.array(), 0, content.length()));
         });
     }

@@ -83,7 +83,9 @@ final class DescriptorCache {
 
     /** Skips files that are being read, and gives those that were read since the last visit a second chance. */
     private synchronized void evictFiles(long targetCount) throws IOException {
-        for (int visitCount = 2 * evictionQueue.size(); visitCount > 0 && evictionQueue.size() > targetCount; visitCount--) {
+        for (int visitCount = 2 * evictionQueue.size();
+                visitCount > 0 && evictionQueue.size() > targetCount;
+                visitCount--) {
             CachedHandle handle = evictionQueue.removeFirst();
             if (!handle.isPinned && !handle.tryEvict()) {
                 evictionQueue.add(handle);

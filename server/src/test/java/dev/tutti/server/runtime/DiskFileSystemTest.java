@@ -83,7 +83,8 @@ class DiskFileSystemTest {
         var files = new ArrayList<Path>();
         var handles = new ArrayList<FileHandle>();
         for (byte index = 0; index < 20; index++) {
-            files.add(Files.write(directory.resolve("data" + index), new byte[] {index}).toRealPath());
+            files.add(Files.write(directory.resolve("data" + index), new byte[] {index})
+                    .toRealPath());
             handles.add(limited.open(files.getLast(), Mode.READ));
         }
         int descriptorCount = 0;

@@ -2,11 +2,11 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.rows.KeySelection;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index over consecutive blocks, searched in its stored form. A segment's index lists data blocks and has a Bloom

@@ -2,11 +2,11 @@ package dev.tutti.storage.file;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileHandle;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import dev.tutti.core.data.PartitionKey;
 import org.agrona.collections.LongArrayList;
 
 /** Writes the stored form of a {@link BlockIndex}. */

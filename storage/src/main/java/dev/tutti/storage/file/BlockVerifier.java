@@ -52,8 +52,7 @@ public final class BlockVerifier {
         }
     }
 
-    private static void verifySegment(
-            SortedFile file, int segment, List<DamagedBlock> knownDamage) throws IOException {
+    private static void verifySegment(SortedFile file, int segment, List<DamagedBlock> knownDamage) throws IOException {
         BlockIndex index = file.readSegmentIndex(segment);
         var buffer = new ByteWriter();
         for (int first = 0, end = 1; first < index.getEntryCount(); first = end++) {

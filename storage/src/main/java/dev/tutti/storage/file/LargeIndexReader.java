@@ -3,7 +3,6 @@ package dev.tutti.storage.file;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
-import dev.tutti.core.runtime.SalvagingReader;
 import java.io.IOException;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,8 @@ final class LargeIndexReader {
                         blockOffset + position - key.length, key.length, Bytes.computeChecksum(key, 0, key.length));
             }
         }
-        if (BlockCodec.bindChecksum((int) checksum.getValue(), file.getChecksumSeed(), blockOffset) != expectedChecksum) {
+        if (BlockCodec.bindChecksum((int) checksum.getValue(), file.getChecksumSeed(), blockOffset)
+                != expectedChecksum) {
             throw new MalformedDataException("checksum mismatch");
         }
         return new BlockIndex(content.toByteArray(), detachedKeys, keyLoader, true);

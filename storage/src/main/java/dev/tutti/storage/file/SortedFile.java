@@ -102,7 +102,8 @@ public final class SortedFile {
         try {
             return loadKey(segment, key, mayBlock);
         } catch (DamagedBlockException _) {
-            return loadKey(segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)), mayBlock);
+            return loadKey(
+                    segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)), mayBlock);
         }
     }
 

@@ -171,7 +171,9 @@ public final class SortedFileWriter {
         maxBlockBytes = Math.max(maxBlockBytes, block.length());
         block.clear();
         blockMaxStamp = Long.MIN_VALUE;
-        if (isLast || segment.getKeyBytes() >= MAX_SEGMENT_KEY_BYTES || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
+        if (isLast
+                || segment.getKeyBytes() >= MAX_SEGMENT_KEY_BYTES
+                || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
             root.addEntry(
                     key, rowKey, columnId, segment.getMaxStamp(), getOffset(), appendBlock(segment.build(), false));
             // The segment's index ends with the same key.
@@ -203,7 +205,9 @@ public final class SortedFileWriter {
         checksum.update(new ByteWriter().writeInt(contentLength).toByteArray());
         root.streamContent(output.openHandle(), checksum::update);
         long seed = Trailer.computeChecksumSeed(uniqueId);
-        unwritten.writeInt(BlockCodec.bindChecksum((int) checksum.getValue(), seed, getOffset())).writeInt(contentLength);
+        unwritten
+                .writeInt(BlockCodec.bindChecksum((int) checksum.getValue(), seed, getOffset()))
+                .writeInt(contentLength);
         root.streamContent(output.openHandle(), (source, offset, length) -> {
             if (unwritten.writeBytes(source, offset, length).length() >= SYNC_INTERVAL_BYTES) {
                 writeAndSync();
