@@ -26,7 +26,7 @@
     </dependency>
   </dependencies>
   <build>
-    <!-- The test-jar shares dev.tutti.core.simulation with other modules' tests and with the simulator's main source.
+    <!-- The test-jar shares the packages simulation and testing with other modules' tests and with the simulator's main source.
          It is built in the compile phase, even when tests are skipped, so that every reactor build can resolve it. -->
     <plugins>
       <plugin>
@@ -55,6 +55,7 @@
               <skip>false</skip>
               <includes>
                 <include>dev/tutti/core/simulation/**</include>
+                <include>dev/tutti/core/testing/**</include>
               </includes>
               <excludes>
                 <exclude>**/*Test.class</exclude>

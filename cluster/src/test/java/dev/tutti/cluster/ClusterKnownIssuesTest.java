@@ -1,0 +1,62 @@
+package dev.tutti.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.TestCluster.Node;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.core.testing.ExpectedFailure;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of membership that README.md lists. Each test asserts the correct behavior. */
+class ClusterKnownIssuesTest {
+    private final TestCluster cluster = TestCluster.start(3);
+
+    @Test
+    @ExpectedFailure("the seed serves a second cluster")
+    void foundsNoSecondClusterAfterSoleSeedLosesItsDisk() {
+        Node seed = cluster.get(0);
+        cluster.isolate(List.of(seed));
+
+        startWithEmptyDisk(seed);
+        cluster.runForSeconds(60);
+
+        assertThat(seed.isServing()).as("the seed serves a second cluster").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("termination of the second cluster")
+    void stopsSecondClusterAfterRestartWithOtherSeeds() {
+        Node seed = cluster.get(0);
+        startWithEmptyDisk(seed);
+        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
+        seed.machine.killProcess();
+
+        seed.start(List.of(cluster.get(1).getAddress()), seed.getAddress());
+        cluster.runForSeconds(60);
+
+        assertThat(seed.getService().getTermination())
+                .as("termination of the second cluster")
+                .isDone();
+    }
+
+    @Test
+    @ExpectedFailure("startup of the joiner")
+    void endsStartupOfJoinerWhoseSeedHasLeft() {
+        Node seed = cluster.get(2);
+        cluster.get(0).propose(new RingChange.Decommission(seed.getId()));
+        assertThat(cluster.waitForFailure(seed.getService().getTermination())).isNull();
+        seed.machine.killProcess();
+
+        Node joiner = cluster.addNode("rack2").start(List.of(seed.getAddress()), null);
+        cluster.runForSeconds(600);
+
+        assertThat(joiner.startup).as("startup of the joiner").isDone();
+    }
+
+    private static void startWithEmptyDisk(Node seed) {
+        seed.machine.losePower();
+        seed.machine.getDisk().erase();
+        seed.start(List.of(seed.getAddress()), null);
+    }
+}

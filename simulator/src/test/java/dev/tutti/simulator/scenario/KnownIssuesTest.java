@@ -1,0 +1,152 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.simulation.SimulatedNetwork;
+import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
+import dev.tutti.simulator.workload.Client;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of a whole cluster that README.md lists. Each test asserts the correct behavior. */
+class KnownIssuesTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
+    private static final long CLOCK_ERROR_MICROS = TimeUnit.MINUTES.toMicros(2);
+    private static final String CREATE_TABLE = "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)";
+    private static final String INSERT_FIRST = "INSERT INTO music.pairs (key, value) VALUES (1, 1)";
+    private static final String INSERT_SECOND = "INSERT INTO music.pairs (key, value) VALUES (1, 2)";
+    private static final String SELECT = "SELECT value FROM music.pairs";
+
+    @Test
+    @ExpectedFailure("value after the later write")
+    void returnsWriteThatFollowsWriteOfFastClient() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        executeStatement(scenario, client, CREATE_TABLE);
+        executeStatement(
+                scenario, client, INSERT_FIRST + " USING TIMESTAMP " + (scenario.getTimestamp() + CLOCK_ERROR_MICROS));
+
+        executeStatement(scenario, client, INSERT_SECOND);
+
+        assertThat(executeStatement(scenario, client, SELECT))
+                .as("value after the later write")
+                .containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("value after the later write")
+    void returnsWriteThatFollowsCorrectionOfAllClocks() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        executeStatement(scenario, client, CREATE_TABLE);
+        runWithClockOffset(scenario, CLOCK_ERROR_MICROS);
+        executeStatement(scenario, client, INSERT_FIRST);
+        runWithClockOffset(scenario, 0);
+
+        executeStatement(scenario, client, INSERT_SECOND);
+
+        assertThat(executeStatement(scenario, client, SELECT))
+                .as("value after the later write")
+                .containsExactly(2);
+    }
+
+    @Test
+    @ExpectedFailure("copy after trust-disk")
+    void keepsRowsOfDamagedOnlyCopyAfterTrustDisk() {
+        var scenario = new Scenario(1, 1, 1);
+        SimulatedNode node = scenario.getNode(0);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.damageAllRows(node);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        scenario.simulation.await(node.call(DataNode::overrideReadReadiness));
+
+        assertThat(scenario.getCopy(node, key)).as("copy after trust-disk").containsExactly(1);
+    }
+
+    @Test
+    @ExpectedFailure("QUORUM read from the intact replicas")
+    void keepsQuorumAfterRestartWhileStartOfThirdReplicaKeepsFailing() {
+        Scenario scenario = Scenario.createWithTimedProofs(false, 1, 3, 3);
+        SimulatedNode restarted = scenario.getNode(0);
+        SimulatedNode failing = scenario.getNode(2);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        // Each start of the failing node gossips, but its shards exchange no message.
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> !message.isLocal()
+                        && Stream.of(message.sender(), message.target())
+                                .anyMatch(endpoint -> endpoint.address().equals(failing.getAddress())
+                                        && endpoint.shard() != Endpoint.CONTROL_SHARD));
+        failing.getMachine().killProcess();
+        restarted.getMachine().killProcess();
+        failing.start();
+        restarted.start();
+        for (int startIndex = 0; startIndex < 10; startIndex++) {
+            failing.getMachine().killProcess();
+            failing.start();
+            scenario.simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        var atoms = scenario.simulation.await(
+                new Client(scenario.cluster, scenario.getNode(1), 0).read(key, ConsistencyLevel.QUORUM));
+
+        assertThat(atoms).as("QUORUM read from the intact replicas").isNotNull();
+    }
+
+    @Test
+    @ExpectedFailure("duration of the read")
+    void endsRepairingReadWithinRequestTimeout() {
+        var scenario = new Scenario(1, 3, 3);
+        Duration timeout = scenario.cluster.getLayout().settings().request().timeout();
+        PartitionKey key = scenario.createKey(0);
+        scenario.pauseRepair();
+        scenario.writeOnlyTo(List.of(scenario.getNode(1)), key, scenario.createValue(0, 1));
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        network.setDropFilter(message -> {
+            if (!message.isLocal()
+                    && (message.type() == MessageType.READ_REQUEST || message.type() == MessageType.WRITE_REQUEST)) {
+                scenario.simulation.schedule(timeout.toNanos() * 3 / 4, () -> network.deliver(message));
+                return true;
+            }
+            return message.getRpcMethod().startsWith("round")
+                    || message.getRpcMethod().startsWith("hints.");
+        });
+        long startNanos = scenario.simulation.getNowNanos();
+
+        scenario.simulation.await(new Client(scenario.cluster, scenario.getNode(0), 0).read(key, ConsistencyLevel.ALL));
+
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .as("duration of the read")
+                .isLessThan(timeout.plus(timeout.dividedBy(4)));
+    }
+
+    private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(offsetMicros));
+        scenario.simulation.runFor(SETTLE_TIME);
+    }
+
+    private static CqlClient connectClient(Scenario scenario, int nodeIndex) {
+        return new FrontEnds(scenario.cluster).connect(scenario.getNode(nodeIndex), 0, FrontEnds.ADMINISTRATOR);
+    }
+
+    private static List<Integer> executeStatement(Scenario scenario, CqlClient client, String statement) {
+        CqlResponse response = scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, statement));
+        assertThat(response.message()).as(statement).isEmpty();
+        return response.values();
+    }
+}
