@@ -164,6 +164,18 @@ class MembershipTest {
     }
 
     @Test
+    void stopsFounderOfSecondClusterThatRestartsWithSeedOfFirstOne() {
+        TestCluster cluster = TestCluster.start(3);
+        Node seed = wipe(cluster.get(0)).start(List.of(), null);
+        var _ = cluster.waitForFailure(seed.getService().getTermination());
+        seed.machine.losePower();
+
+        seed.start(List.of(cluster.get(1).getAddress()), null);
+
+        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
+    }
+
+    @Test
     void keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne() {
         TestCluster cluster = TestCluster.start(2);
         Node leftover = cluster.get(1);
