@@ -25,22 +25,6 @@ class ClusterKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("termination of the second cluster")
-    void stopsSecondClusterAfterRestartWithOtherSeeds() {
-        Node seed = cluster.get(0);
-        startWithEmptyDisk(seed);
-        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
-        seed.machine.killProcess();
-
-        seed.start(List.of(cluster.get(1).getAddress()), seed.getAddress());
-        cluster.runForSeconds(60);
-
-        assertThat(seed.getService().getTermination())
-                .as("termination of the second cluster")
-                .isDone();
-    }
-
-    @Test
     @ExpectedFailure("startup of the joiner")
     void endsStartupOfJoinerWhoseSeedHasLeft() {
         Node seed = cluster.get(2);

@@ -1,9 +1,11 @@
 package dev.tutti.cli.admin;
 
+import dev.tutti.cli.support.CommandException;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.MemberStatus;
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -16,18 +18,38 @@ import picocli.CommandLine.Option;
             "If the disk is an old copy, reads can miss acknowledged writes. See docs/runbook.md."
         })
 public final class TrustDiskCommand extends AdminCommand {
+    /** A node that has just started lists a dead peer as up until its probes of that peer have failed. */
+    private static final Duration FAILURE_DETECTION_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
     @Option(names = "--all", description = "Trust the disk of every node that is up instead of only that of --host.")
     boolean allNodes;
 
     @Override
     protected void run(AdminClient client, PrintWriter output) throws InterruptedException {
-        List<String> hosts = allNodes
+        long deadlineNanos = System.nanoTime() + FAILURE_DETECTION_TIMEOUT.toNanos();
+        while (true) {
+            List<String> hosts = listHosts(client);
+            try {
+                var _ = callNodes(hosts, node -> node.call(AdminEndpoint.TRUST_DISK));
+                hosts.forEach(host -> output.println(host + " now treats its disk as current."));
+                return;
+            } catch (CommandException e) {
+                if (!allNodes || System.nanoTime() - deadlineNanos >= 0) {
+                    throw e;
+                }
+                Thread.sleep(RETRY_INTERVAL);
+            }
+        }
+    }
+
+    private List<String> listHosts(AdminClient client) {
+        return allNodes
                 ? client.call(AdminEndpoint.STATUS).nodes().stream()
                         .filter(MemberStatus::isUp)
                         .map(MemberStatus::address)
                         .toList()
                 : List.of(getHost());
-        var _ = callNodes(hosts, node -> node.call(AdminEndpoint.TRUST_DISK));
-        hosts.forEach(host -> output.println(host + " now treats its disk as current."));
     }
 }
