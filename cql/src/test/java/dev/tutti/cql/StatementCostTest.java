@@ -10,6 +10,7 @@ import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.datastax.oss.protocol.internal.response.Error;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
+import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.sun.management.ThreadMXBean;
 import dev.tutti.cql.parser.CqlParser;
 import java.lang.management.ManagementFactory;
@@ -79,6 +80,14 @@ class StatementCostTest {
                         Long.MIN_VALUE,
                         null,
                         Integer.MIN_VALUE));
+    }
+
+    private static void insertRows(TestClient writer, String key, int rowCount) {
+        for (int start = 0; start < rowCount; start += 25) {
+            int firstRow = start;
+            writer.run("UPDATE p SET v = 1 WHERE k = %s AND c IN (%s)"
+                    .formatted(key, join(25, ",", index -> Integer.toString(firstRow + index))));
+        }
     }
 
     private static long measureRetainedBytes(Runnable work) {
@@ -249,5 +258,71 @@ class StatementCostTest {
         assertThat(retainedBytes).isLessThan(CqlSettings.DEFAULTS.statementCacheBytes() * 3 / 2);
         Prepared last = client.prepare(text);
         assertThat(client.call(TestClient.createExecute(last))).isNotInstanceOf(Unprepared.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s.small", "s.small, s.small AS again", "token(k)"})
+    void returnsFullPageOfSmallResultsOfLargeValues(String selectors) {
+        client.run(
+                "CREATE TYPE u (large text, small int)",
+                "CREATE TABLE p (k text, c int, s frozen<u> STATIC, v int, PRIMARY KEY (k, c))");
+        String key = "'" + "k".repeat(60_000) + "'";
+        client.run("UPDATE p SET s = {large: '" + "x".repeat(30_000) + "', small: 7} WHERE k = " + key);
+        insertRows(client, key, 6_000);
+
+        List<List<String>> pages = client.selectPages("SELECT c, " + selectors + " FROM p WHERE k = " + key, 5_000);
+
+        String values = client.select("SELECT " + selectors + " FROM p LIMIT 1").getFirst();
+        assertThat(values).matches(selectors.startsWith("token") ? "-?\\d+" : "7( 7)?");
+        assertThat(pages).extracting(List::size).containsExactly(5_000, 1_000);
+        assertThat(pages.stream().flatMap(List::stream))
+                .containsExactlyElementsOf(IntStream.range(0, 6_000)
+                        .mapToObj(row -> row + " " + values)
+                        .toList());
+    }
+
+    @Test
+    void selectsEachFieldOfALargeValue() {
+        client.run(
+                "CREATE TYPE u (large text, " + join(100, ",", field -> "f" + field + " int") + ")",
+                "CREATE TABLE p (k int PRIMARY KEY, v frozen<u>)",
+                "INSERT INTO p (k, v) VALUES (1, ('" + "x".repeat(4 << 20) + "', null, 1))");
+
+        assertThat(client.select("SELECT " + join(100, ",", field -> "v.f" + field) + " FROM p"))
+                .containsExactly("null 1" + " null".repeat(98));
+    }
+
+    @Test
+    void answersOtherRequestBetweenExpensiveRows() {
+        var smallNode = new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 20, 1 << 20, false));
+        TestClient reader = smallNode.connect();
+        reader.run("CREATE TABLE p (k text, c int, v int, PRIMARY KEY (k, c))");
+        String key = "'" + "k".repeat(60_000) + "'";
+        insertRows(reader, key, 200);
+        String query = "SELECT c, " + join(50, ",", _ -> "token(k)") + " FROM p WHERE k = " + key;
+
+        reader.send(reader.encode(7, new Query(query)));
+        smallNode.simulation.runUntil(() -> smallNode.data.getReadCount() > 0);
+
+        assertThat(reader.select("SELECT v FROM p WHERE k = 'absent'")).isEmpty();
+        assertThat(((Rows) reader.receiveFrame().message).getData()).hasSize(200);
+    }
+
+    @Test
+    void preparesBatchWhosePlanOutweighsTheCache() {
+        var smallNode = new TestNode(new CqlSettings(9042, 16 << 20, 1 << 10, 100, 1 << 20, 8 << 20, false));
+        TestClient writer = smallNode.connect();
+        writer.run("CREATE TABLE t (k int, c int, v int, PRIMARY KEY (k, c))");
+        Prepared count = writer.prepare("SELECT count(*) FROM t");
+
+        Prepared batch = writer.prepare(
+                "BEGIN UNLOGGED BATCH " + "INSERT INTO t (k,c,v) VALUES (?,?,?);".repeat(9_000) + " APPLY BATCH");
+
+        ByteBuffer[] values = IntStream.range(0, 27_000)
+                .mapToObj(index -> TestClient.encodeInt(index % 3 == 0 ? 1 : index))
+                .toArray(ByteBuffer[]::new);
+        assertThat(writer.call(TestClient.createExecute(batch, values))).isNotInstanceOf(Error.class);
+        assertThat(writer.call(TestClient.createExecute(count))).isInstanceOf(Rows.class);
+        assertThat(writer.select("SELECT count(*) FROM t")).containsExactly("9000");
     }
 }

@@ -7,9 +7,10 @@ import dev.tutti.cql.protocol.CqlException;
  * large value, and evaluate it for many rows. Confined to the shard's loop.
  */
 public final class EvaluationBudget {
-    // Both limits are multiples of the largest request.
+    // The limits are multiples of the largest request.
     private static final long HELD_BYTES_FACTOR = 2;
     private static final long PROCESSED_BYTES_FACTOR = 16;
+    private static final long STEP_END_BYTES_FACTOR = 2;
 
     /** What an evaluation costs apart from the length of its value. */
     private static final long BYTES_PER_EVALUATION = 16;
@@ -48,7 +49,12 @@ public final class EvaluationBudget {
         }
     }
 
-    /** Starts a step, such as the rows of one read's result. The number of steps has other bounds. */
+    /** Returns whether the step has done enough work that further rows belong to the next one. */
+    public boolean shouldEndStep() {
+        return processedBytes > STEP_END_BYTES_FACTOR * maxRequestBytes;
+    }
+
+    /** Starts a step, such as some rows of one read's result. The number of steps has other bounds. */
     public void beginStep() {
         processedBytes = 0;
     }

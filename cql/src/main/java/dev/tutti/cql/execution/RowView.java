@@ -243,11 +243,7 @@ public final class RowView {
             output.writeInt(Wire.NULL_LENGTH);
             return;
         }
-        byte[] source = switch ((int) slots[slot + SOURCE]) {
-            case IN_ROWS -> rows;
-            case IN_CLUSTERING -> clusteringValues.array();
-            default -> partitionKey;
-        };
+        byte[] source = getSource(slot);
         int offset = (int) (location >>> Integer.SIZE);
         int length = (int) location;
         int start = output.reserve(Integer.BYTES + Math.max(length, SHORT_VALUE_LENGTH));
@@ -261,6 +257,23 @@ public final class RowView {
             System.arraycopy(source, offset, target, start, length);
         }
         output.truncate(start + length);
+    }
+
+    /** Returns a reader of the value of a column that is not a non-frozen collection; a null value is empty. */
+    public ByteReader openValue(int columnId) {
+        int slot = columnId * SLOT_LENGTH;
+        long location = slots[slot + LOCATION];
+        return slots[slot + LAST_ROW_NUMBER] < rowNumber
+                ? new ByteReader(Bytes.EMPTY)
+                : new ByteReader(getSource(slot), (int) (location >>> Integer.SIZE), (int) location);
+    }
+
+    private byte[] getSource(int slot) {
+        return switch ((int) slots[slot + SOURCE]) {
+            case IN_ROWS -> rows;
+            case IN_CLUSTERING -> clusteringValues.array();
+            default -> partitionKey;
+        };
     }
 
     private void writeCollection(Column column, CollectionType type, ByteWriter output) {

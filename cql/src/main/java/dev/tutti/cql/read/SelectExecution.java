@@ -10,6 +10,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.cql.execution.EvaluationBudget;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.RowView;
@@ -75,8 +76,8 @@ final class SelectExecution {
     /** The least row limit of a read or listing whose rows are filtered, since few of them may match. */
     private static final int MIN_FILTERED_ROW_LIMIT = 1024;
 
-    /** A filtered statement fails after this long without a page: nothing else stops it when its client times out. */
-    private static final long MAX_FILTER_MILLIS = 10_000;
+    /** A statement with a filter or expensive selectors fails after this long without a page: nothing else stops it when its client times out. */
+    private static final long MAX_EVALUATION_MILLIS = 10_000;
 
     private final Request request;
     private final PartitionStore store;
@@ -105,6 +106,9 @@ final class SelectExecution {
     private int readCount;
     private int maxReadCount = INITIAL_CONCURRENT_READ_COUNT;
     private boolean isAdvancing;
+
+    /** Whether a task that resumes the execution is waiting behind the loop's other work. */
+    private boolean isYielding;
 
     SelectExecution(
             Request request,
@@ -157,14 +161,14 @@ final class SelectExecution {
 
     /** Makes all progress that is possible without waiting. Callbacks that run inside it leave their work to it. */
     private void advance() {
-        if (isAdvancing) {
+        if (isAdvancing || isYielding) {
             return;
         }
         isAdvancing = true;
         try {
-            for (int resultCount = 0; !request.isCompleted() && startReads(); resultCount++) {
+            for (int resultCount = 0; !request.isCompleted() && !isYielding && startReads(); resultCount++) {
                 if (resultCount == MAX_RESULTS_PER_TASK) {
-                    request.getShard().getLoop().execute(this::advance);
+                    yieldLoop();
                     break;
                 }
                 consumeFirstResult();
@@ -178,6 +182,14 @@ final class SelectExecution {
                 collector.releaseBuffer();
             }
         }
+    }
+
+    private void yieldLoop() {
+        isYielding = true;
+        request.getShard().getLoop().execute(() -> {
+            isYielding = false;
+            advance();
+        });
     }
 
     /** Starts what the window allows, responds if nothing is left, and returns whether a result is ready. */
@@ -255,20 +267,27 @@ final class SelectExecution {
 
     private void consumeFirstResult() {
         PartitionRead read = requireNonNull(firstRead);
-        int previousRowCount = read.rowCount;
-        collector.setMark();
-        byte[] boundary = read.collectRows();
-        if (read.wasSent) {
-            store.releaseResult(requireNonNull(read.result));
+        if (!read.isInterrupted()) {
+            collector.setMark();
+            read.markedRowCount = read.rowCount;
         }
-        boolean isShort = boundary != null && collector.getCapacity() > 0;
+        byte[] boundary = read.collectRows();
         if (request.getSession().isClosed()) {
             request.fail(Session.createClosedError());
             return;
         }
+        if (read.isInterrupted() && !isPageOverdue()) {
+            checkElapsedTime();
+            yieldLoop();
+            return;
+        }
+        if (read.wasSent) {
+            store.releaseResult(requireNonNull(read.result));
+        }
+        boolean isShort = boundary != null && collector.getCapacity() > 0 && !read.isInterrupted();
         if (isShort && read.raiseLimit()) {
             collector.resetToMark();
-            read.rowCount = previousRowCount;
+            read.rowCount = read.markedRowCount;
             read.send();
             return;
         }
@@ -288,7 +307,7 @@ final class SelectExecution {
                     remainingCount == 0 ? null : state.encode(template.table(), collector.selection.metadata()));
         } else {
             if (template.filter() != null) {
-                checkFilterTime();
+                checkElapsedTime();
             }
             if (boundary != null) {
                 read.resumeAt(boundary);
@@ -303,13 +322,15 @@ final class SelectExecution {
         return collector.mayEndPage() && getElapsedNanos() > MAX_PAGE_NANOS;
     }
 
-    private void checkFilterTime() {
+    private void checkElapsedTime() {
         long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
-        if (elapsedMillis > MAX_FILTER_MILLIS) {
+        if (elapsedMillis > MAX_EVALUATION_MILLIS) {
             throw CqlException.limitExceeded(
-                    "Restrict the partition key or the token range: filtering time in ms",
+                    template.filter() == null
+                            ? "Use paging or select less: evaluation time in ms"
+                            : "Restrict the partition key or the token range: filtering time in ms",
                     elapsedMillis,
-                    MAX_FILTER_MILLIS);
+                    MAX_EVALUATION_MILLIS);
         }
     }
 
@@ -335,6 +356,12 @@ final class SelectExecution {
 
         /** The rows returned from this partition, earlier pages included. Saturates below the absent limit. */
         private int rowCount;
+
+        /** The rowCount before the first row of result. */
+        private int markedRowCount;
+
+        /** The live rows of result that earlier steps have examined. */
+        private int examinedRowCount;
 
         /** The {@link ReadCommand#workLimitBytes} beyond which the read is not repeated. */
         private int maxReadBytes = MAX_READ_BYTES;
@@ -389,22 +416,37 @@ final class SelectExecution {
             send();
         }
 
+        /** Returns whether the step ended before the rows of result did. */
+        boolean isInterrupted() {
+            return examinedRowCount > 0;
+        }
+
         /** Passes the result's rows to the collector, and returns where to resume, or null if the partition is done. */
         byte @Nullable [] collectRows() {
             ReadResult current = requireNonNull(result);
-            request.getBudget().beginStep();
+            EvaluationBudget budget = request.getBudget();
+            budget.beginStep();
             RowView row = request.getShard().getRowView();
             row.open(template.table(), command, current.rows());
             RowFilter filter = template.filter();
             if (filter != null && !filter.matchesPartition()) {
                 return null;
             }
-            while (rowCount < template.partitionRowLimit() && row.next()) {
+            int firstRowIndex = examinedRowCount;
+            examinedRowCount = 0;
+            for (int rowIndex = 0; rowCount < template.partitionRowLimit() && row.next(); rowIndex++) {
+                if (rowIndex < firstRowIndex) {
+                    continue;
+                }
+                if (rowIndex > firstRowIndex && budget.shouldEndStep()) {
+                    examinedRowCount = collector.getCapacity() == 0 ? 0 : rowIndex;
+                    return getBoundaryBefore(row);
+                }
                 if (filter != null && !filter.matchesRow()) {
                     continue;
                 }
                 if (collector.getCapacity() == 0) {
-                    return command.isReversed() ? RowKeys.computeSuccessor(row.copyRowKey()) : row.copyRowKey();
+                    return getBoundaryBefore(row);
                 }
                 collector.addRow();
                 rowCount = Math.min(rowCount + 1, Integer.MAX_VALUE - 1);
@@ -420,6 +462,10 @@ final class SelectExecution {
                 collector.addRow();
             }
             return current.boundary();
+        }
+
+        private byte[] getBoundaryBefore(RowView row) {
+            return command.isReversed() ? RowKeys.computeSuccessor(row.copyRowKey()) : row.copyRowKey();
         }
     }
 }

@@ -25,12 +25,19 @@ public final class StatementCache {
     /** A statement may take at most this fraction of a cache, so that it cannot evict all others. */
     private static final int MIN_ENTRY_COUNT = 2;
 
+    /** The capacity of largeStatements, as a multiple of capacityBytes. It fits any batch of maxTextLength. */
+    private static final int LARGE_CAPACITY_FACTOR = 2;
+
     private record TextKey(String text, @Nullable String sessionKeyspaceName) {}
 
     private final StatementCompiler compiler;
     private final long capacityBytes;
     private final long maxTextLength;
     private final Cache<UUID, CompiledStatement> preparedStatements;
+
+    /** The prepared statements that are too large for preparedStatements. They evict only each other. */
+    private final Cache<UUID, CompiledStatement> largeStatements;
+
     private final Cache<TextKey, CompiledStatement> simpleStatements;
 
     public StatementCache(StatementCompiler compiler, long capacityBytes) {
@@ -38,6 +45,7 @@ public final class StatementCache {
         this.capacityBytes = capacityBytes;
         maxTextLength = capacityBytes / MIN_ENTRY_COUNT / BYTES_PER_CHARACTER;
         preparedStatements = createCache(capacityBytes);
+        largeStatements = createCache(LARGE_CAPACITY_FACTOR * capacityBytes);
         simpleStatements = createCache(capacityBytes);
     }
 
@@ -67,18 +75,30 @@ public final class StatementCache {
             throw CqlException.limitExceeded("Length of a prepared statement", text.length(), maxTextLength);
         }
         CompiledStatement statement = compiler.compile(text, sessionKeyspaceName);
+        long sizeBytes = estimateSizeBytes(statement);
         // The cache would evict it at once, and its client would prepare it without end.
-        if (estimateSizeBytes(statement) > capacityBytes) {
+        if (sizeBytes > LARGE_CAPACITY_FACTOR * capacityBytes) {
             throw CqlException.limitExceeded(
-                    "Memory of a prepared statement", estimateSizeBytes(statement), capacityBytes);
+                    "Raise cql.statement_cache_size or shorten the statement: memory of a prepared statement",
+                    sizeBytes,
+                    LARGE_CAPACITY_FACTOR * capacityBytes);
         }
-        preparedStatements.put(statement.id().key(), statement);
+        boolean isLarge = sizeBytes > capacityBytes / MIN_ENTRY_COUNT;
+        UUID key = statement.id().key();
+        (isLarge ? largeStatements : preparedStatements).put(key, statement);
+        // A schema change can move a statement from one cache to the other.
+        (isLarge ? preparedStatements : largeStatements).invalidate(key);
         return statement;
+    }
+
+    private @Nullable CompiledStatement findCached(UUID key) {
+        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        return statement == null ? largeStatements.getIfPresent(key) : statement;
     }
 
     /** Returns the statement for the current schema, or null if the client has to prepare it. */
     public @Nullable CompiledStatement findPrepared(UUID key) {
-        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        CompiledStatement statement = findCached(key);
         if (statement == null || statement.schemaEpoch() == compiler.getSchemaEpoch()) {
             return statement;
         }
@@ -88,12 +108,13 @@ public final class StatementCache {
 
     /** Returns whether a statement was prepared under key, by any schema. */
     public boolean containsPrepared(UUID key) {
-        return preparedStatements.asMap().containsKey(key);
+        return preparedStatements.asMap().containsKey(key)
+                || largeStatements.asMap().containsKey(key);
     }
 
     /** Returns whether the statement of key is known, and its variables now have other types. */
     public boolean hasChangedTypes(UUID key) {
-        CompiledStatement statement = preparedStatements.getIfPresent(key);
+        CompiledStatement statement = findCached(key);
         return statement != null && !recompile(statement).id().key().equals(key);
     }
 

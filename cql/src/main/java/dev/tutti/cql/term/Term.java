@@ -2,6 +2,7 @@ package dev.tutti.cql.term;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A compiled expression. Immutable. */
@@ -105,12 +107,16 @@ public interface Term {
     }
 
     /** A field of a user-defined value. */
-    record FieldValue(Term container, UserType type, int fieldIndex) implements Term {
+    record FieldValue(Term container, int fieldIndex) implements Term {
         @Override
         public byte @Nullable [] evaluate(Request request) {
-            byte[] value = container.evaluate(request);
-            request.getBudget().addWork(value == null ? 0 : value.length);
-            return value == null ? null : type.getField(value, fieldIndex);
+            // A column is not copied, since its other fields may be large.
+            ByteReader value = container instanceof ColumnValue(Column column)
+                    ? request.getShard().getRowView().openValue(column.id())
+                    : new ByteReader(Objects.requireNonNullElse(container.evaluate(request), Bytes.EMPTY));
+            byte[] field = UserType.readField(value, fieldIndex);
+            request.getBudget().addWork((long) Integer.BYTES * fieldIndex + (field == null ? 0 : field.length));
+            return field;
         }
     }
 

@@ -140,7 +140,7 @@ public final class TermCompiler {
         }
         int index = type.requireFieldIndex(fieldName);
         return new TypedTerm(
-                new Term.FieldValue(container.term(), type, index),
+                new Term.FieldValue(container.term(), index),
                 type.getTuple().componentTypes().get(index),
                 container.name() + "." + fieldName);
     }

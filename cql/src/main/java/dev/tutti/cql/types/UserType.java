@@ -91,10 +91,12 @@ public final class UserType implements CqlType {
         return index;
     }
 
-    /** Returns a field of value; one that was added after value was written is null. */
-    public byte @Nullable [] getField(byte[] value, int fieldIndex) {
-        List<byte @Nullable []> fields = tuple.split(value, this);
-        return fieldIndex < fields.size() ? fields.get(fieldIndex) : null;
+    /** Returns a field of a valid value; one that was added after value was written is null. */
+    public static byte @Nullable [] readField(ByteReader value, int fieldIndex) {
+        for (int index = 0; index < fieldIndex && value.hasRemaining(); index++) {
+            value.skip(Math.max(value.readInt(), 0));
+        }
+        return value.hasRemaining() ? Wire.readBytes(value) : null;
     }
 
     @Override
