@@ -65,6 +65,17 @@ class DiskFaultTest {
     }
 
     @Test
+    void intactDisksAnswerAndVoteWhenTwoOfThreeKilledNodesReturn() throws Exception {
+        cluster.killNodes(1, 2, 3);
+
+        cluster.startNodes(1, 2);
+
+        table.assertRows(1, ConsistencyLevel.QUORUM);
+        cluster.runCql("CREATE KEYSPACE later WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3}")
+                .assertSuccess();
+    }
+
+    @Test
     void corruptFileIsRebuiltFromPeers() throws Exception {
         table.deleteRows(0, 100);
         cluster.assertConvergence();

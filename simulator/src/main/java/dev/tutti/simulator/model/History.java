@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** What clients sent and received, and the operator actions and faults that limit what they may expect. */
@@ -120,6 +121,12 @@ public final class History {
 
     boolean isTruncatedBefore(int tableId, long index) {
         return truncationEndIndexes.getOrDefault(tableId, NEVER) < index;
+    }
+
+    /** The result tells whether a copy was lost or incomplete at any time since this call. */
+    public BooleanSupplier watchCopyLoss() {
+        long startIndex = nextIndex;
+        return () -> hasCopyLossBetween(startIndex, nextIndex);
     }
 
     boolean hasCopyLossBetween(long startIndex, long endIndex) {

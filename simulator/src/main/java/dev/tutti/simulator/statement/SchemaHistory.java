@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.model.Rollback;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The versions of {@link #TABLE} and {@link #ROLE}, and the check of QUORUM statements against them. A statement must
+ * The versions of {@link #TABLE} and {@link #ROLE}, and the check of statements against them. A statement must
  * act by some version from the one that was in force when it began to the latest when it ended.
  */
 final class SchemaHistory {
@@ -45,12 +46,16 @@ final class SchemaHistory {
     /** The epoch that statements must know, by the virtual time from which they must. */
     private final NavigableMap<Long, Long> enforcedEpochsByNanos = new TreeMap<>();
 
+    /** The epoch that statements below QUORUM must know too: that of the latest change without a warning. */
+    private long universalEpoch;
+
     private boolean hadSingleCopy;
 
     /** Must see every epoch that a node publishes. */
     void recordEpoch(ClusterMetadata metadata) {
         versionsByEpoch.computeIfAbsent(metadata.getEpoch(), _ -> Version.of(metadata));
         enforcedEpochsByNanos.putIfAbsent(Long.MIN_VALUE, metadata.getEpoch());
+        universalEpoch = Math.max(universalEpoch, versionsByEpoch.firstKey());
         KeyspaceMetadata keyspace = metadata.getKeyspace(SimulatedCluster.KEYSPACE);
         hadSingleCopy |= keyspace == null
                 || keyspace.replication().factor() == 1
@@ -74,6 +79,9 @@ final class SchemaHistory {
         if (!mayChangeNothing || response.warnings().isEmpty() || !hadSingleCopy) {
             enforcedEpochsByNanos.put(nowNanos, Math.max(getEnforcedEpoch(), startEpoch + 1));
         }
+        if (response.warnings().isEmpty()) {
+            universalEpoch = Math.max(universalEpoch, startEpoch + 1);
+        }
     }
 
     private long getEnforcedEpoch() {
@@ -84,8 +92,9 @@ final class SchemaHistory {
      * Records an invocation. When the response arrives, the result lists the versions that it may have acted by. After an
      * unnoticedRollback, they begin with the one that was in force when its image was taken.
      */
-    Supplier<List<Version>> beginStatement(Supplier<@Nullable Rollback> unnoticedRollback) {
-        long enforcedEpoch = getEnforcedEpoch();
+    Supplier<List<Version>> beginStatement(
+            ConsistencyLevel consistency, Supplier<@Nullable Rollback> unnoticedRollback) {
+        long enforcedEpoch = consistency == ConsistencyLevel.ONE ? universalEpoch : getEnforcedEpoch();
         return () -> {
             Rollback rollback = unnoticedRollback.get();
             long firstEpoch = rollback == null

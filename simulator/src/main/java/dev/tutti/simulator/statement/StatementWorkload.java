@@ -8,6 +8,7 @@ import static dev.tutti.simulator.statement.SchemaHistory.ROLE;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.model.Rollback;
 import dev.tutti.simulator.statement.SchemaHistory.Version;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends QUORUM statements through random nodes, as the administrator and as a role, while the administrator keeps
- * changing their table and that role. Each key is written once, and read after its acknowledgement.
+ * Sends statements at QUORUM and ONE through random nodes, as the administrator and as a role, while the administrator
+ * keeps changing their table and that role. Each key is written once, and read after its acknowledgement: at ALL if it
+ * was written at ONE. A lost copy may cost a write at ONE and the schema that it acts by, so those are then not judged.
  */
 public final class StatementWorkload {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementWorkload.class);
@@ -35,7 +38,13 @@ public final class StatementWorkload {
     private static final long MEAN_CHANGE_INTERVAL_NANOS = 600_000_000;
     private static final int RECENT_WRITE_COUNT = 12;
 
-    private record Write(int key, List<Version> versions, long startNanos, long endNanos) {
+    private record Write(
+            int key,
+            ConsistencyLevel consistency,
+            List<Version> versions,
+            long startNanos,
+            long endNanos,
+            BooleanSupplier hadCopyLoss) {
         boolean mayBeLostBy(@Nullable Rollback rollback) {
             return rollback != null && rollback.overlaps(startNanos, endNanos);
         }
@@ -44,6 +53,7 @@ public final class StatementWorkload {
     private record ClientKey(SimulatedNode node, String roleName) {}
 
     private final SimulatedCluster cluster;
+    private final History dataHistory;
     private final RandomGenerator random;
     private final FrontEnds frontEnds;
     private final SchemaHistory history = new SchemaHistory();
@@ -55,9 +65,10 @@ public final class StatementWorkload {
 
     public StatementWorkload(SimulatedCluster cluster) {
         this.cluster = cluster;
+        dataHistory = cluster.getHistory();
         random = cluster.getSimulation().createRandom();
         // The default refuses most changes during faults, which leaves few stale nodes to check.
-        frontEnds = new FrontEnds(cluster, random.nextInt(4) != 0);
+        frontEnds = new FrontEnds(cluster, random.nextBoolean());
     }
 
     public void start() {
@@ -101,26 +112,36 @@ public final class StatementWorkload {
 
     private void sendStatement(SimulatedNode node) {
         String roleName = random.nextInt(3) == 0 ? ROLE : ADMINISTRATOR;
+        ConsistencyLevel consistency = random.nextInt(3) == 0 ? ConsistencyLevel.ONE : ConsistencyLevel.QUORUM;
         if (acknowledgedWrites.isEmpty() || random.nextBoolean()) {
             int key = nextKey++;
             long startNanos = getNowNanos();
+            BooleanSupplier hadCopyLoss = dataHistory.watchCopyLoss();
             access(
                     node,
                     roleName,
+                    consistency,
                     "INSERT INTO %s (key, %s) VALUES (%d, %d)".formatted(TABLE, COLUMN, key, key),
-                    (versions, _) -> acknowledgedWrites.add(new Write(key, versions, startNanos, getNowNanos())));
+                    (versions, _) -> acknowledgedWrites.add(
+                            new Write(key, consistency, versions, startNanos, getNowNanos(), hadCopyLoss)));
         } else {
             Supplier<@Nullable Rollback> rollback =
                     cluster.getUnnoticedOldDisk().watchRead();
             int writeCount = acknowledgedWrites.size();
             Write write =
                     acknowledgedWrites.get(random.nextInt(Math.max(0, writeCount - RECENT_WRITE_COUNT), writeCount));
+            boolean isWrittenAtOne = write.consistency() == ConsistencyLevel.ONE;
+            ConsistencyLevel readConsistency = isWrittenAtOne ? ConsistencyLevel.ALL : consistency;
             access(
                     node,
                     roleName,
+                    readConsistency,
                     "SELECT %s, ttl(%s) FROM %s WHERE key = %d".formatted(COLUMN, COLUMN, TABLE, write.key()),
                     (versions, values) -> {
-                        if (!values.isEmpty() || !write.mayBeLostBy(rollback.get())) {
+                        boolean mayMiss = readConsistency == ConsistencyLevel.ONE
+                                || write.mayBeLostBy(rollback.get())
+                                || (isWrittenAtOne && write.hadCopyLoss().getAsBoolean());
+                        if (!values.isEmpty() || !mayMiss) {
                             SchemaHistory.requireConsistent(write.key(), write.versions(), versions, values);
                         }
                     });
@@ -132,10 +153,18 @@ public final class StatementWorkload {
     }
 
     private void access(
-            SimulatedNode node, String roleName, String text, BiConsumer<List<Version>, List<Integer>> onSuccess) {
-        Supplier<List<Version>> versions =
-                history.beginStatement(cluster.getUnnoticedOldDisk().watchStatement());
-        execute(node, roleName, text, response -> {
+            SimulatedNode node,
+            String roleName,
+            ConsistencyLevel consistency,
+            String text,
+            BiConsumer<List<Version>, List<Integer>> onSuccess) {
+        Supplier<List<Version>> versions = history.beginStatement(
+                consistency, cluster.getUnnoticedOldDisk().watchStatement());
+        BooleanSupplier hadCopyLoss = dataHistory.watchCopyLoss();
+        execute(node, roleName, consistency, text, response -> {
+            if (consistency == ConsistencyLevel.ONE && hadCopyLoss.getAsBoolean()) {
+                return;
+            }
             if (roleName.equals(ROLE)) {
                 SchemaHistory.requireAuthorized(versions.get());
             }
@@ -159,6 +188,7 @@ public final class StatementWorkload {
         execute(
                 node,
                 ADMINISTRATOR,
+                ConsistencyLevel.QUORUM,
                 text,
                 response -> history.recordChange(startEpoch, mayChangeNothing, response, getNowNanos()));
     }
@@ -180,17 +210,22 @@ public final class StatementWorkload {
     }
 
     private void administer(SimulatedNode node, String text) {
-        execute(node, ADMINISTRATOR, text, _ -> {});
+        execute(node, ADMINISTRATOR, ConsistencyLevel.QUORUM, text, _ -> {});
     }
 
     /** A connection is used until one of its statements fails. */
-    private void execute(SimulatedNode node, String roleName, String text, Consumer<CqlResponse> onSuccess) {
+    private void execute(
+            SimulatedNode node,
+            String roleName,
+            ConsistencyLevel consistency,
+            String text,
+            Consumer<CqlResponse> onSuccess) {
         var key = new ClientKey(node, roleName);
         CqlClient client = clients.computeIfAbsent(
                 key, _ -> frontEnds.connect(node, random.nextInt(node.getShardCount()), roleName));
-        LOGGER.debug("{} at {} sends {}", roleName, node, text);
+        LOGGER.debug("{} at {} sends {} at {}", roleName, node, text, consistency);
         pendingCount++;
-        CompletableFuture<CqlResponse> outcome = client.execute(ConsistencyLevel.QUORUM, text);
+        CompletableFuture<CqlResponse> outcome = client.execute(consistency, text);
         // A failed check must end the simulation, not a future.
         var _ = outcome.thenAccept(response -> cluster.getSimulation().schedule(0, () -> {
             LOGGER.debug("{} at {} got {} for {}", roleName, node, response, text);
