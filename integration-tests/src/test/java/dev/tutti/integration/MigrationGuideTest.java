@@ -33,6 +33,12 @@ class MigrationGuideTest {
             session.execute("CREATE TABLE source." + TABLE);
             session.execute("CREATE TABLE target." + TABLE + " AND import_mode = true");
 
+            // At the scan, this row has outlived its INSERT.
+            insertLike(7, -3 * HOUR_MICROS, " AND TTL 1");
+            TestCluster.awaitCondition("the INSERT has expired")
+                    .until(() -> readRows("source").isEmpty());
+            write("UPDATE %s.likes USING TIMESTAMP %d" + EXPIRING + " SET note = 'b' WHERE id = 7", -HOUR_MICROS);
+
             insertLike(1, -3 * HOUR_MICROS, EXPIRING);
             for (int id = 2; id <= 6; id++) {
                 insertLike(id, -3 * HOUR_MICROS, PERMANENT);
@@ -92,6 +98,9 @@ class MigrationGuideTest {
                         row.getObject(index),
                         row.getInt("id"));
             }
+        }
+        if (row.isNull("liked_at")) {
+            return;
         }
         writeUnlessExpired(
                 "INSERT INTO target.likes (id) VALUES (?) USING TIMESTAMP " + (cutoffMicros - 1) + " AND TTL %d",

@@ -192,6 +192,18 @@ class ShellExactnessTest {
                 .isEqualTo("Consistency level is ONE.\n\"id\"\n\"1959\"\r\nConsistency level is ALL.\n");
     }
 
+    @Test
+    void refusesToExportACharacterThatTheEncodingSubstitutes() {
+        createTable("id int PRIMARY KEY, price text");
+        String export = "COPY test.t TO '" + getFile() + "' WITH ENCODING = 'Shift_JIS'";
+        session.execute("INSERT INTO test.t (id, price) VALUES (1, '100円')");
+        cluster.runCql(export).assertSuccess();
+
+        session.execute("INSERT INTO test.t (id, price) VALUES (2, '¥100')");
+
+        cluster.runCql(export).assertFailure("Shift_JIS", "cannot represent");
+    }
+
     private static void createTable(String columns) {
         session.execute("CREATE TABLE test.t (" + columns + ")");
     }

@@ -1,7 +1,9 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
@@ -59,7 +61,7 @@ final class CompositeText {
             return "NULL";
         }
         return switch (type) {
-            case CollectionType collection -> formatCollection(collection, collection.split(value), isExact);
+            case CollectionType collection -> formatCollection(collection, splitItems(collection, value), isExact);
             case TupleType tuple -> formatTuple(tuple, tuple.split(value), isExact);
             case UserType userType -> formatFields(userType, userType.getTuple().split(value), isExact);
             case NativeType scalarType ->
@@ -69,7 +71,18 @@ final class CompositeText {
         };
     }
 
-    private static String formatCollection(CollectionType type, List<byte[]> items, boolean isExact) {
+    /** Unlike a stored collection, a result can have null items, as TTL() of a set or map does. */
+    private static List<byte @Nullable []> splitItems(CollectionType type, byte[] value) {
+        var input = new ByteReader(value);
+        var items = new ArrayList<byte @Nullable []>();
+        int itemCount = input.readInt() * type.itemTypes().size();
+        while (items.size() < itemCount) {
+            items.add(Wire.readBytes(input));
+        }
+        return items;
+    }
+
+    private static String formatCollection(CollectionType type, List<byte @Nullable []> items, boolean isExact) {
         IntFunction<String> item = index -> formatLiteral(type.getItemType(index), items.get(index), isExact);
         return switch (type.kind()) {
             case LIST -> joinItems("[", items.size(), item, "]");

@@ -51,6 +51,13 @@ final class CsvExporter {
         return Retries.executeWithRetries(() -> session.execute(pageQuery));
     }
 
+    /** Some encoders substitute without an error: Shift_JIS writes U+00A5 as a backslash. */
+    private void checkRoundTrip(String text) throws CharacterCodingException {
+        if (!new String(text.getBytes(copy.encoding()), copy.encoding()).equals(text)) {
+            throw new CharacterCodingException();
+        }
+    }
+
     private long writeRows(ResultSet firstPage, OutputStream stream) throws IOException {
         CSVFormat format = CopyStatement.createFormat(copy.delimiter().orElse(","));
         boolean escapesFormulas = copy.escapesFormulas().orElse(true);
@@ -62,6 +69,7 @@ final class CsvExporter {
             CSVFormat nextFormat =
                     escapesFormulas ? format.builder().setRecordSeparator('\n').get() : format;
             if (copy.hasHeader()) {
+                checkRoundTrip(CopyStatement.joinNames(copy.columns()));
                 nextFormat.printRecord(
                         output,
                         copy.columns().stream()
@@ -79,6 +87,9 @@ final class CsvExporter {
                     Row row = page.iterator().next();
                     for (int index = 0; index < row.size(); index++) {
                         String text = ValueText.formatCell(row, index, types.get(index), true);
+                        if (text != null) {
+                            checkRoundTrip(text);
+                        }
                         boolean escaped = escapesFormulas && ValueText.isText(types.get(index));
                         format.print(
                                 text != null && escaped ? FormulaEscaping.escapeText(text) : text, output, index == 0);

@@ -114,6 +114,7 @@ final class StatementRunner {
     }
 
     private void runCopy(CopyStatement copy) throws IOException {
+        SchemaCheck.checkColumnsAreKnown(session, consistency, copy);
         if (copy.isImport()) {
             long rowCount = new CsvImporter(session, consistency, copy).importRows();
             errorOutput.println("Imported " + Quantities.formatCount(rowCount, "row") + " from " + copy.file() + ".");

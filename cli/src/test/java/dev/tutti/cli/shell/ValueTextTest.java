@@ -152,6 +152,14 @@ class ValueTextTest {
         assertThat(ValueText.formatValue(type, value, true)).isEqualTo(expected);
     }
 
+    @Test
+    void formatsNullItemsOfACollectionTtl() {
+        byte[] value = HexFormat.of().parseHex("00000002ffffffff00000004000003e1");
+
+        assertThat(ValueText.formatValue(ColumnTypes.convertType(DataTypes.listOf(DataTypes.INT)), value, false))
+                .isEqualTo("[NULL,993]");
+    }
+
     private static byte[] parseValue(DataType type, String text) {
         return ValueText.parseValue(ColumnTypes.convertType(type), text, CsvDialect.RFC4180);
     }
