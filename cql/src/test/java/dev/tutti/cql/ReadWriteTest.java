@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowMerger;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -71,12 +77,14 @@ class ReadWriteTest {
         assertThat(client.select("SELECT body FROM d LIMIT 1")).containsExactly("'" + body + "'");
     }
 
-    /** Each expiring element has a cell in the clustering column, and those cells come first. */
+    /** Elements of different expiry each have a cell in the clustering column, and those cells come first. */
     @Test
     void returnsRowWhoseExactClusteringCellsExceedThePartOfARowThatIsReturned() {
         client.run("CREATE TABLE d (k int, c decimal, note text, tracks set<int>, PRIMARY KEY (k, c))");
-        String elements = IntStream.range(0, 300).mapToObj(Integer::toString).collect(Collectors.joining(","));
-        client.run("UPDATE d USING TTL 1000 SET tracks = tracks + {" + elements + "} WHERE k = 1 AND c = 9.90");
+        for (int index = 0; index < 300; index++) {
+            client.run("UPDATE d USING TTL %d SET tracks = tracks + {%d} WHERE k = 1 AND c = 9.90"
+                    .formatted((int) (4_000 * Math.pow(1.04, index)), index));
+        }
 
         assertThat(client.select("SELECT count(*) FROM d")).containsExactly("1");
         assertThat(client.select("SELECT DISTINCT k FROM d")).containsExactly("1");
@@ -266,6 +274,9 @@ class ReadWriteTest {
             e += {1} | 100 | e += {2} | 10
             v = 1, w = 1 | 100 | w = 2 | 10
             v = 1 | 100 | w = null | 10
+            e += {1} | 100 | e += {2} | 10
+            e = {1} | 100 | e += {2} | 10
+            e += {1} | 10 | e = {2} | 100
             """)
     void keepsTheScaleOfAClusteringValueWhileAnyCellIsLive(String first, int firstTtl, String second, int secondTtl) {
         String update = "UPDATE d USING TTL %d SET %s WHERE k = 1 AND price = 1.50 AND pair = (2.0, 1)";
@@ -303,5 +314,68 @@ class ReadWriteTest {
         assertThat(client.getError("INSERT INTO z (k, v) VALUES (1, '2020-07-01 12:00:00 " + zone + "')"))
                 .startsWith("INVALID")
                 .contains(zone + " is ambiguous");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            k IN (1, 2) AND token(k) <= MIN                                    | 0
+            k = 1 AND token(k) < MIN                                           | 0
+            k IN (1, 2) AND token(k) > MIN AND token(k) <= MIN                 | 0
+            k IN (1, 2) AND token(k) <= MIN AND token(k) > token(1)            | 6
+            k IN (1, 2) AND token(k) >= MIN                                    | 12
+            token(k) <= MIN                                                    | 12
+            token(k) > MIN AND token(k) <= MIN                                 | 12
+            """)
+    void takesTheMinimumTokenForTheEndOfTheRingOnlyWhereCassandraDoes(String relations, String expectedCount) {
+        insertGrid(1);
+        insertGrid(2);
+
+        assertThat(client.select("SELECT count(*) FROM t WHERE " + relations.replace("MIN", "" + Long.MIN_VALUE)))
+                .containsExactly(expectedCount);
+    }
+
+    @Test
+    void countsSeveralPartitionsDespiteOrderBy() {
+        insertGrid(1);
+        insertGrid(2);
+
+        assertThat(client.select("SELECT k, a, count(*) FROM t WHERE k IN (2, 1) ORDER BY a DESC LIMIT 1"))
+                .containsExactly("1 3 12");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "ffffffff", "0000000400000001", "ffffffffffffffff"})
+    void returnsTupleKeyWithTheComponentsThatItWasWrittenWith(String tupleHex) {
+        client.run("CREATE TABLE p (k int, c tuple<int, int>, e set<frozen<tuple<int, int>>>, PRIMARY KEY (k, c))");
+        ByteBuffer tuple = ByteBuffer.wrap(HexFormat.of().parseHex(tupleHex));
+        ByteBuffer set =
+                ByteBuffer.wrap(HexFormat.of().parseHex("00000001%08x%s".formatted(tuple.remaining(), tupleHex)));
+
+        client.call(TestClient.createExecute(
+                client.prepare("INSERT INTO p (k, c, e) VALUES (1, ?, ?)"), tuple.duplicate(), set.duplicate()));
+
+        assertThat(client.selectPage("SELECT c, e FROM p", 10, null).getData()).containsExactly(List.of(tuple, set));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"e = {%1$d}", "e += {%1$d}, e -= {%2$d}"})
+    void boundsTheExactClusteringCellsOfARowWhoseElementsAreReplaced(String assignment) {
+        client.run("CREATE TABLE d (k int, c decimal, e set<int>, PRIMARY KEY (k, c))");
+        for (int index = 1; index <= 1_000; index++) {
+            client.run("UPDATE d USING TTL %d SET %s WHERE k = 1 AND c = 9.90"
+                    .formatted(1_000_000 + index, assignment.formatted(index, index - 1)));
+        }
+
+        byte[] rows = new RowMerger()
+                .mergeRowLists(
+                        node.data.getMutations().stream().map(Mutation::rows).toList());
+        RowCursor row = new RowCursor().reset(rows);
+        assertThat(row.next()).isTrue();
+        int liveCellCount = 0;
+        for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
+            liveCellCount += atom.isTombstone() ? 0 : 1;
+        }
+        assertThat(liveCellCount).isBetween(2, 3);
+        assertThat(client.select("SELECT c, e FROM d")).containsExactly("9.90 {1000}");
     }
 }

@@ -281,8 +281,9 @@ public final class RowView {
         int countOffset = output.reserve(Integer.BYTES);
         int entryCount = 0;
         CqlType keyType = type.getKeyType();
-        boolean isKeyInCell = keyType.hasLossyOrder();
+        boolean isLossy = keyType.hasLossyOrder();
         for (openCells(column); nextCell(column); entryCount++) {
+            boolean isKeyInCell = isLossy || (type.kind() == CollectionType.Kind.SET && atom.valueLength() > 0);
             int keyFieldLength = isKeyInCell ? Integer.BYTES + Bytes.getInt(rows, atom.valueOffset()) : 0;
             if (isKeyInCell) {
                 output.writeBytes(rows, atom.valueOffset(), keyFieldLength);

@@ -48,9 +48,11 @@ public final class SelectCompiler {
         }
         Term perPartitionLimit = compileLimit(terms, select.perPartitionLimit, "[per_partition_limit]");
         boolean isSorted = select.ORDER() != null && restrictions.hasPartitionKeyIn();
-        if ((select.DISTINCT() != null || selection.hasCount()) && (perPartitionLimit != null || isSorted)) {
-            throw CqlException.invalid(
-                    "DISTINCT and COUNT allow neither PER PARTITION LIMIT nor ORDER BY over several partitions");
+        if ((select.DISTINCT() != null || selection.hasCount()) && perPartitionLimit != null) {
+            throw CqlException.invalid("DISTINCT and COUNT allow no PER PARTITION LIMIT");
+        }
+        if (select.DISTINCT() != null && isSorted) {
+            throw CqlException.invalid("DISTINCT allows no ORDER BY over several partitions");
         }
         if (select.DISTINCT() != null) {
 

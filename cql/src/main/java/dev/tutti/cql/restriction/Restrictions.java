@@ -32,6 +32,8 @@ public final class Restrictions {
 
     /** The tokens from first to last, both inclusive. */
     public record TokenSpan(long first, long last) {
+        private static final TokenSpan EMPTY = new TokenSpan(Long.MAX_VALUE, Long.MIN_VALUE);
+
         public boolean isEmpty() {
             return first > last;
         }
@@ -109,6 +111,8 @@ public final class Restrictions {
     public TokenSpan evaluateTokenSpan(Request request) {
         long first = Long.MIN_VALUE;
         long last = Long.MAX_VALUE;
+        boolean endsAtMinimum = false;
+        boolean startsAboveMinimum = false;
         for (Restriction relation : tokenRelations) {
             byte[] value = relation.term().evaluateRequired(request, "token");
             if (value.length == 0) {
@@ -118,17 +122,22 @@ public final class Restrictions {
             Restriction.Operator operator = relation.operator();
             boolean isEquality = operator == Restriction.Operator.EQUAL;
             if (operator == Restriction.Operator.GREATER && token == Long.MAX_VALUE) {
-                return new TokenSpan(Long.MAX_VALUE, Long.MIN_VALUE);
+                return TokenSpan.EMPTY;
             }
             if (isEquality || operator.isLowerBound()) {
                 first = operator.isInclusive() ? token : token + 1;
+                startsAboveMinimum = token != Long.MIN_VALUE;
+            } else {
+                endsAtMinimum = token == Long.MIN_VALUE;
             }
             // As an upper bound the minimum token is the end of the ring, which is how scanners write the last range.
             if (isEquality || (!operator.isLowerBound() && token != Long.MIN_VALUE)) {
                 last = operator.isInclusive() ? token : token - 1;
             }
         }
-        return new TokenSpan(first, last);
+        // Beside given keys, Cassandra wraps around only from a greater lower bound.
+        boolean isEmpty = endsAtMinimum && !startsAboveMinimum && hasPartitionKey();
+        return isEmpty ? TokenSpan.EMPTY : new TokenSpan(first, last);
     }
 
     /** Returns the distinct row keys, or prefixes of row keys, that = and IN select, in ascending order. */

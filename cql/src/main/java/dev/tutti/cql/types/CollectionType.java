@@ -137,6 +137,12 @@ public record CollectionType(Kind kind, List<CqlType> itemTypes, boolean isFroze
     }
 
     @Override
+    public boolean hasInexactOrder() {
+        return itemTypes.getFirst().hasInexactOrder()
+                || (kind == Kind.MAP && itemTypes.getLast().hasInexactOrder());
+    }
+
+    @Override
     public boolean isMultiCell() {
         return !isFrozen;
     }

@@ -2,6 +2,7 @@ package dev.tutti.cql.types;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import java.util.Arrays;
 
 /**
  * A CQL data type. Values are byte arrays in the native protocol's format, which is also the stored format of cells.
@@ -38,6 +39,21 @@ public sealed interface CqlType permits NativeType, CollectionType, TupleType, U
     /** Returns whether the ordered encoding drops information that clients can see, such as the scale of a decimal. */
     default boolean hasLossyOrder() {
         return contains(NativeType.DECIMAL);
+    }
+
+    /** Returns whether {@link #decodeOrdered} may return other bytes than were encoded, if only as trailing nulls. */
+    default boolean hasInexactOrder() {
+        return hasLossyOrder();
+    }
+
+    /** Returns whether {@link #decodeOrdered} returns the bytes of value. */
+    default boolean isReproducible(byte[] value) {
+        if (!hasInexactOrder()) {
+            return true;
+        }
+        var decoded = new ByteWriter();
+        decodeOrdered(new ByteReader(toOrderedBytes(value)), decoded);
+        return Arrays.equals(decoded.toByteArray(), value);
     }
 
     /** Returns whether each element is stored as a cell of its own. */

@@ -106,6 +106,11 @@ public record TupleType(List<CqlType> componentTypes) implements CqlType {
     }
 
     @Override
+    public boolean hasInexactOrder() {
+        return true;
+    }
+
+    @Override
     public String toString() {
         return componentTypes.stream().map(CqlType::toString).collect(Collectors.joining(", ", "frozen<tuple<", ">>"));
     }

@@ -51,8 +51,12 @@ sealed interface CellOperation {
             if (key.length > Wire.MAX_SHORT_LENGTH) {
                 throw CqlException.limitExceeded("Set element or map key length", key.length, Wire.MAX_SHORT_LENGTH);
             }
-            CqlType keyType = ((CollectionType) column.type()).getKeyType();
-            byte[] cell = value != null && keyType.hasLossyOrder()
+            var type = (CollectionType) column.type();
+            CqlType keyType = type.getKeyType();
+            // The cell of a set's element is otherwise empty, so a reader can tell whether it holds the key.
+            byte[] cell = value != null
+                            && (keyType.hasLossyOrder()
+                                    || (type.kind() == CollectionType.Kind.SET && !keyType.isReproducible(key)))
                     ? new ByteWriter()
                             .writeInt(key.length)
                             .writeBytes(key)

@@ -1,9 +1,9 @@
 package dev.tutti.cql.write;
 
-import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.AtomKind;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.cql.execution.Request;
@@ -11,24 +11,29 @@ import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Stores a clustering value that its row key cannot reproduce, such as 1.50, in cells of its own column. Immutable.
  *
- * <p>One such cell must be live while any other cell of the row is, and none may outlast a row that expires. So all
- * plain cells share one without a path, and each expiring cell gets its own, with the same timestamp and expiry.
+ * <p>One such cell must be live while any other cell of the row is, must expire if they all do, and must have their
+ * timestamp. Cells therefore share one only if the later write also lasts longer, or supersedes the earlier one: all
+ * plain cells; the expiring values of one column; and added elements whose expiry is rounded up to the same time.
  */
 final class ExactClustering {
+    /** Expiry is rounded up by at most this fraction of the TTL, which leaves 32 live cells for TTLs within a factor of two. */
+    private static final int EXPIRY_STEP_DIVISOR = 16;
+
+    /** Bounds the expired cells that a row with short TTLs gathers within the grace period. */
+    private static final long MIN_EXPIRY_STEP_SECONDS = 64;
+
     private final Table table;
     private final List<Column> lossyColumns;
 
     ExactClustering(Table table) {
         this.table = table;
         lossyColumns = table.getClustering().stream()
-                .filter(column -> column.type().hasLossyOrder())
+                .filter(column -> column.type().hasInexactOrder())
                 .toList();
     }
 
@@ -47,18 +52,31 @@ final class ExactClustering {
         cursor.next();
         for (Column column : lossyColumns) {
             byte[] value = values[column.position()];
-            if (isReproducible(column, value)) {
+            if (column.type().isReproducible(value)) {
                 continue;
             }
             long byteCount = 0;
+            int deletedColumnId = Atoms.ROW_TOMBSTONE_COLUMN;
+            int coveredColumnId = Atoms.ROW_TOMBSTONE_COLUMN;
             for (AtomCursor atom = new AtomCursor().reset(cursor); atom.next(); ) {
-                if (atom.isTombstone()) {
+                if (atom.isTombstone() && !atom.hasPath()) {
+                    deletedColumnId = atom.columnId();
+                }
+                if (atom.isTombstone() || atom.columnId() == coveredColumnId) {
                     continue;
+                }
+                coveredColumnId = atom.columnId();
+                byte[] path = null;
+                long expirySeconds = atom.expirySeconds();
+                if (atom.kind() == AtomKind.EXPIRING && atom.hasPath() && atom.columnId() != deletedColumnId) {
+                    expirySeconds = roundExpiry(expirySeconds, request.getNowSeconds());
+                    path = beginPath("").writeLong(expirySeconds).toByteArray();
+                } else if (atom.kind() == AtomKind.EXPIRING) {
+                    path = beginPath(findColumnName(atom.columnId())).toByteArray();
                 }
                 var writer = new RowListWriter();
                 writer.beginRow(cursor);
-                byte[] path = createPath(atom);
-                writer.writeCell(column.id(), path, atom.timestamp(), atom.expirySeconds(), value, 0, value.length);
+                writer.writeCell(column.id(), path, atom.timestamp(), expirySeconds, value, 0, value.length);
                 writer.endRow();
                 rows.add(writer.output().toByteArray());
                 byteCount += rows.getLast().length;
@@ -71,26 +89,22 @@ final class ExactClustering {
         return request.getShard().getRowMerger().mergeRowLists(rows);
     }
 
-    private static boolean isReproducible(Column column, byte[] value) {
-        var decoded = new ByteWriter();
-        column.type().decodeOrdered(new ByteReader(column.type().toOrderedBytes(value)), decoded);
-        return Arrays.equals(decoded.toByteArray(), value);
+    private static long roundExpiry(long expirySeconds, long nowSeconds) {
+        long stepSeconds =
+                Math.max(MIN_EXPIRY_STEP_SECONDS, Long.highestOneBit(expirySeconds - nowSeconds) / EXPIRY_STEP_DIVISOR);
+        return Math.ceilDiv(expirySeconds, stepSeconds) * stepSeconds;
     }
 
-    /** Identifies an expiring cell by its path and its column's name, which unlike the id survives a restore. */
-    private byte @Nullable [] createPath(AtomCursor atom) {
-        if (atom.kind() != AtomKind.EXPIRING) {
-            return null;
-        }
-        String name = table.getColumns().stream()
-                .filter(column -> column.id() == atom.columnId())
+    private static ByteWriter beginPath(String columnName) {
+        return new ByteWriter().writeSizedBytes(Values.ofText(columnName));
+    }
+
+    /** Returns the name, which unlike the id survives a restore; it is empty for the row marker. */
+    private String findColumnName(int columnId) {
+        return table.getColumns().stream()
+                .filter(column -> column.id() == columnId)
                 .map(Column::name)
                 .findFirst()
                 .orElse("");
-        var path = new ByteWriter().writeSizedBytes(Values.ofText(name));
-        if (atom.hasPath()) {
-            path.writeBytes(atom.array(), atom.pathOffset(), atom.pathLength());
-        }
-        return path.toByteArray();
     }
 }
