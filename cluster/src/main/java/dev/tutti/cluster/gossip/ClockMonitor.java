@@ -63,7 +63,7 @@ public final class ClockMonitor {
     /** Returns whether this node and the peers that agree with it outnumber the peers that do not. */
     public boolean isTrusted() {
         for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
-            if (isOnlyMember ? agrees(announcedSample, measureLocalClock()) : hasMajority(samples)) {
+            if (isConfirmed(samples, measureLocalClock())) {
                 return true;
             }
         }
@@ -90,26 +90,41 @@ public final class ClockMonitor {
 
     /** Returns how far the wall clock may have drifted since a peer confirmed it, or 0 while that is tolerated. */
     public long getUncertaintyMicros() {
-        long driftMicros = getMaxDriftMicros();
-        return driftMicros > toleranceMicros ? driftMicros : 0;
-    }
-
-    /** Returns the possible drift since the latest sample that confirms the wall clock, or 0 if none does. */
-    long getMaxDriftMicros() {
         if (isOnlyMember) {
             return 0;
         }
-        long elapsedMicros = getElapsedMicros();
-        long localSample = clock.getWallMicros() - elapsedMicros;
-        long confirmedDriftMicros = -1;
-        for (Sample sample : samples) {
-            if (confirms(sample, localSample)) {
+        long driftMicros = computeMaxDriftMicros(samples, clock.getWallMicros(), getElapsedMicros());
+        return driftMicros > toleranceMicros ? driftMicros : 0;
+    }
+
+    /**
+     * Returns a wall time that has passed even if the local clocks have drifted, or Long.MIN_VALUE if untrusted. The
+     * verdict and the result come from one reading, since a jump or a new sample may fall between two.
+     */
+    long getMinWallMicros() {
+        for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
+            Sample[] peerSamples = samples;
+            long wallMicros = clock.getWallMicros();
+            long elapsedMicros = getElapsedMicros();
+            if (isConfirmed(peerSamples, wallMicros - elapsedMicros)) {
+                return wallMicros - (isOnlyMember ? 0 : computeMaxDriftMicros(peerSamples, wallMicros, elapsedMicros));
+            }
+        }
+        return Long.MIN_VALUE;
+    }
+
+    /** Returns the possible drift since the latest sample that confirms wallMicros, or else since the oldest one. */
+    private long computeMaxDriftMicros(Sample[] peerSamples, long wallMicros, long elapsedMicros) {
+        if (peerSamples.length == 0) {
+            return 0;
+        }
+        long confirmedDriftMicros = peerSamples[0].driftMicros();
+        for (Sample sample : peerSamples) {
+            if (confirms(sample, wallMicros - elapsedMicros)) {
                 confirmedDriftMicros = Math.max(confirmedDriftMicros, sample.driftMicros());
             }
         }
-        return confirmedDriftMicros < 0
-                ? 0
-                : Math.max(0, driftBound.getDriftMicros(elapsedMicros) - confirmedDriftMicros);
+        return Math.max(0, driftBound.getDriftMicros(elapsedMicros) - confirmedDriftMicros);
     }
 
     /** Returns the drift that is ignored: maxOffset, or more if that much may build up within five probe intervals. */
@@ -143,8 +158,10 @@ public final class ClockMonitor {
         return sample.sendMicros() >= minSendMicros.get() && agrees(sample.originMicros(), localSample);
     }
 
-    private boolean hasMajority(Sample[] peerSamples) {
-        long localSample = measureLocalClock();
+    private boolean isConfirmed(Sample[] peerSamples, long localSample) {
+        if (isOnlyMember) {
+            return agrees(announcedSample, localSample);
+        }
         int agreementCount = 0;
         for (Sample sample : peerSamples) {
             agreementCount += confirms(sample, localSample) ? 1 : 0;
@@ -237,8 +254,10 @@ public final class ClockMonitor {
 
     /** Returns the part of {@link #getElapsedMicros} that has passed even if the monotonic clock is fast. */
     long getMinElapsedMicros() {
+        // A bound from after a jump must not be subtracted from a reading before it.
+        DriftBound bound = driftBound;
         long elapsedMicros = getElapsedMicros();
-        return elapsedMicros - driftBound.getDriftMicros(elapsedMicros);
+        return elapsedMicros - bound.getDriftMicros(elapsedMicros);
     }
 
     private long toElapsedMicros(long monotonicNanos) {

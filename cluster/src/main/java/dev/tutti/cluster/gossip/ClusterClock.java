@@ -96,7 +96,7 @@ public final class ClusterClock {
 
     /** Returns a wall time that has passed even if the local clocks have drifted, or Long.MIN_VALUE if untrusted. */
     public long getMinWallMicros() {
-        return monitor.isTrusted() ? clock.getWallMicros() - monitor.getMaxDriftMicros() : Long.MIN_VALUE;
+        return monitor.getMinWallMicros();
     }
 
     /** The estimate follows the fastest node, so a near wall time caps it. */
@@ -239,13 +239,13 @@ public final class ClusterClock {
         }
         trustedOriginMicros = wallOrigin;
         var _ = updateLagPeriod();
-        if (!hasLiveMajority || !monitor.isUnanimous() || gainMicros > 0) {
+        if (!hasLiveMajority || !monitor.isUnanimous() || gainMicros > 0 || monitor.getUncertaintyMicros() > 0) {
             wallLead.reset();
         }
         long leadMicros = wallOrigin - origin;
         boolean isConfirmed = wallLead.recordAndCheck(leadMicros) && leadMicros > 0;
         if (isConfirmed && !isWithinOffset(leadMicros)) {
-            peerEstimates.recordEstimate(clock.getWallMicros());
+            peerEstimates.recordEstimate(Math.max(getMinWallMicros(), UNKNOWN));
         }
         if (isConfirmed || (isWithinOffset(leadMicros) && gainMicros == 0)) {
             originMicros.compareAndSet(origin, wallOrigin);

@@ -6,6 +6,8 @@ import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterClockTest implements Clock {
     private static final long SECOND = 1_000_000;
@@ -16,6 +18,14 @@ class ClusterClockTest implements Clock {
 
     private long elapsedMicros;
     private long wallErrorMicros;
+    private long[] peerErrorsMicros = {};
+
+    /** Both clocks jump by a year just before the reading of the monotonic clock that takes this to 0. */
+    private int readingsUntilJump;
+
+    /** The wall clock is stepped by a year at the same moment, on top of that. */
+    private boolean stepsWallClockAtJump;
+
     private final ClockMonitor monitor = new ClockMonitor(this, MAX_OFFSET);
     private final ClusterClock clock = new ClusterClock(this, monitor, MAX_OFFSET);
 
@@ -26,6 +36,10 @@ class ClusterClockTest implements Clock {
 
     @Override
     public long getMonotonicNanos() {
+        if (--readingsUntilJump == 0) {
+            elapsedMicros += YEAR;
+            wallErrorMicros += stepsWallClockAtJump ? YEAR : 0;
+        }
         return elapsedMicros * 1_000;
     }
 
@@ -120,14 +134,41 @@ class ClusterClockTest implements Clock {
         assertThat(clock.getStampBound(momentNanos)).isGreaterThanOrEqualTo(START + 60 * SECOND);
     }
 
-    private void startAndJump(long localErrorMicros, long... peerErrorsMicros) {
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, false", "6, false", "7, false", "8, false",
+        "1, true", "2, true", "3, true", "4, true", "5, true", "6, true", "7, true", "8, true"})
+    void followsNoJumpBetweenTwoReadings(int readingIndex, boolean stepsWallClock) {
+        startAndJump(0, 0, 0);
+        monitor.recordTick(MAX_OFFSET.toNanos());
+        elapsedMicros += YEAR;
+        readingsUntilJump = readingIndex;
+        stepsWallClockAtJump = stepsWallClock;
+
+        assertThat(clock.getMicros()).isLessThan(START + 10 * SECOND);
+    }
+
+    @Test
+    void countsNoJumpOfBothClocksTowardConfirmationPeriod() {
+        startAndJump(60 * SECOND, 60 * SECOND, 60 * SECOND);
+        monitor.recordTick(MAX_OFFSET.toNanos());
+        clock.tick(true);
+
+        elapsedMicros += YEAR;
+        monitor.recordTick(MAX_OFFSET.toNanos());
+        clock.tick(true);
+
+        assertThat(clock.getMicros()).isLessThan(START + 70 * SECOND);
+    }
+
+    private void startAndJump(long localErrorMicros, long... errorsMicros) {
         recordPeerErrors(0);
         clock.resumeFrom(0, Long.MAX_VALUE);
         wallErrorMicros = localErrorMicros;
-        recordPeerErrors(peerErrorsMicros);
+        recordPeerErrors(errorsMicros);
     }
 
     private void recordPeerErrors(long... errorsMicros) {
+        peerErrorsMicros = errorsMicros;
         for (int nodeId = 0; nodeId < errorsMicros.length; nodeId++) {
             monitor.recordSample(nodeId, START + elapsedMicros + errorsMicros[nodeId], getMonotonicNanos());
         }
@@ -136,6 +177,7 @@ class ClusterClockTest implements Clock {
     private void tickFor(long durationMicros, boolean hasLiveMajority) {
         for (long endMicros = elapsedMicros + durationMicros; elapsedMicros < endMicros; ) {
             elapsedMicros += SECOND;
+            recordPeerErrors(peerErrorsMicros);
             clock.tick(hasLiveMajority);
         }
     }
