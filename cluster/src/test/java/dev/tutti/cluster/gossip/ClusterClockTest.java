@@ -135,8 +135,24 @@ class ClusterClockTest implements Clock {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, false", "2, false", "3, false", "4, false", "5, false", "6, false", "7, false", "8, false",
-        "1, true", "2, true", "3, true", "4, true", "5, true", "6, true", "7, true", "8, true"})
+    @CsvSource({
+        "1, false",
+        "2, false",
+        "3, false",
+        "4, false",
+        "5, false",
+        "6, false",
+        "7, false",
+        "8, false",
+        "1, true",
+        "2, true",
+        "3, true",
+        "4, true",
+        "5, true",
+        "6, true",
+        "7, true",
+        "8, true"
+    })
     void followsNoJumpBetweenTwoReadings(int readingIndex, boolean stepsWallClock) {
         startAndJump(0, 0, 0);
         monitor.recordTick(MAX_OFFSET.toNanos());

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored disk learns of a keyspace that is newer than its image, and whose writes it may have lost. */
 class LostKeyspaceTest {
@@ -25,6 +26,7 @@ class LostKeyspaceTest {
     private Scenario scenario;
     private SimulatedNode restored;
     private SimulatedNode stale;
+    private SimulatedDisk.Image memoryImage;
 
     /** With a marker the rollback is detected. Without, ranges with one copy need no peer and are all confirmed. */
     @ParameterizedTest
@@ -51,6 +53,21 @@ class LostKeyspaceTest {
         requireRefusalBesideStalePeer();
     }
 
+    /** With one copy of each known range, no peer withdraws the marker's proof before the keyspace is learned. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, -3_600_000_000L})
+    void answersNoReadOfLaterKeyspaceByRestoredMarkerBeforePeersCheckTheDisk(long clockOffsetMicros) {
+        restoreImageWithoutKeyspace(1, 3, true);
+        restored.getMachine().getMemoryDisk().restore(memoryImage);
+        restored.getMachine().getClock().setOffsetMicros(clockOffsetMicros);
+        restored.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+        restored.getMachine().getClock().setOffsetMicros(0);
+        scenario.pauseRepair();
+
+        requireRefusalBesideStalePeer();
+    }
+
     /** Stops all nodes. The stale peer knows the later keyspace, but has witnessed nothing that the image lacks. */
     private void restoreImageWithoutKeyspace(int knownFactor, int laterFactor, boolean hasMarker) {
         scenario = new Scenario(1, 3, knownFactor);
@@ -58,6 +75,7 @@ class LostKeyspaceTest {
         stale = scenario.getNode(1);
         scenario.pauseRepair();
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
+        memoryImage = restored.getMachine().getMemoryDisk().createImage();
         scenario.cluster.apply(
                 new SchemaChange.CreateKeyspace(LATER_KEYSPACE, SimulatedCluster.createReplication(laterFactor)));
         var column = new SchemaChange.ColumnDefinition("id", ColumnKind.PARTITION_KEY, "int", false);

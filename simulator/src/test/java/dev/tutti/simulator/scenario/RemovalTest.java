@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which live replicas count as holders when a node that is down is removed. */
 class RemovalTest {
@@ -21,8 +23,9 @@ class RemovalTest {
     private final SimulatedNode restarted = findReplica(0);
     private final SimulatedNode removed = findReplica(1);
 
-    @Test
-    void refusesWhileReplacementIsRebuilding() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesWhileReplacementIsRebuilding(boolean isDiskTrusted) {
         scenario.pauseRepair();
         scenario.writeOnlyTo(List.of(restarted, removed), key, scenario.createValue(0, 1));
         removed.getMachine().losePower();
@@ -32,6 +35,10 @@ class RemovalTest {
         scenario.resumeRepair();
         restarted.start();
         scenario.simulation.runUntil(restarted::isServing);
+        if (isDiskTrusted) {
+            scenario.simulation.runFor(SETTLE_TIME);
+            scenario.simulation.await(restarted.call(DataNode::overrideReadReadiness));
+        }
 
         requireRefusal();
 

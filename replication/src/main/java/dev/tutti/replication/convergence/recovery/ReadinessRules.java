@@ -96,17 +96,16 @@ public final class ReadinessRules {
                 || replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp));
     }
 
-    /** A peer that has not reported on the range counts as a source, and before the snapshot an unreachable one too. */
+    /** A peer that is unreachable or has not reported on the range counts as a source: it may be a write's only holder. */
     private static boolean canAdvanceRebuild(Link link, long requiredStamp) {
         if (link.peer.isDeclaredDead()) {
             return false;
         }
+        boolean mayHaveRows = !link.peer.isReachable() || !link.isReportedAs(SourceFlags.NO_SOURCE);
         if (link.replica.getStep() != Step.ROUNDS) {
-            return !link.peer.isReachable() || !link.isReportedAs(SourceFlags.NO_SOURCE);
+            return mayHaveRows;
         }
-        return link.peer.isReachable()
-                && link.getSyncedStamp() < requiredStamp
-                && (link.isReportedAs(SourceFlags.PULLABLE) || !link.isReportedAs(SourceFlags.NO_SOURCE));
+        return link.getSyncedStamp() < requiredStamp && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
     }
 
     private static boolean isCovered(RangeReplica replica, int nodeId, long requiredStamp) {

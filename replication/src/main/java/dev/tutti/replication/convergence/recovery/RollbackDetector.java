@@ -43,6 +43,10 @@ public final class RollbackDetector {
 
     private boolean isConfirmingEpoch;
     private boolean lacksEpochProof;
+
+    /** Whether a keyspace that the shard has yet to learn may be older than this start. No proof of the disk ends that. */
+    private boolean mayLackOlderKeyspace;
+
     private boolean hasUnconfirmedRollback;
     private boolean isMarked;
     private boolean isUnconfirmedCopy;
@@ -55,6 +59,7 @@ public final class RollbackDetector {
         recoveredHistory = store.loadRecord(BOOTS).orElse(BootHistory.EMPTY);
         bootId = context.getRandom().nextLong();
         lacksEpochProof = context.cluster().getStartKind() == StartKind.RESTARTED;
+        mayLackOlderKeyspace = lacksEpochProof;
         // The start that detected the rollback may have ended before the confirmation.
         hasUnconfirmedRollback = recoveredHistory.hasUnconfirmedRollback();
         table.setEpochUnconfirmed(!recoveredHistory.boots().isEmpty() && recoveredHistory.hasRecordedRollback());
@@ -244,6 +249,7 @@ public final class RollbackDetector {
     /** The operator's override. It does not outweigh a rollback that was detected. */
     void trustEpoch() {
         lacksEpochProof = false;
+        mayLackOlderKeyspace = false;
     }
 
     /** A keyspace of which the log has no state may have been created, and written, in a part that the disk has lost. */
@@ -251,7 +257,7 @@ public final class RollbackDetector {
         if (hasUnconfirmedRollback) {
             return ReplicaState.REBUILD_DISCARDING;
         }
-        return mayHaveLostEpoch() ? ReplicaState.UNCONFIRMED : ReplicaState.READY;
+        return mayLackOlderKeyspace ? ReplicaState.UNCONFIRMED : ReplicaState.READY;
     }
 
     /**
@@ -283,7 +289,7 @@ public final class RollbackDetector {
      * that never adopted that one would otherwise complete the rebuild in an obsolete replica set.
      */
     public void startEpochConfirmationIfNeeded() {
-        if (!(table.isEpochUnconfirmed() || mayHaveLostEpoch()) || isConfirmingEpoch) {
+        if (!(table.isEpochUnconfirmed() || mayHaveLostEpoch() || mayLackOlderKeyspace) || isConfirmingEpoch) {
             return;
         }
         isConfirmingEpoch = true;
@@ -294,7 +300,7 @@ public final class RollbackDetector {
                             isConfirmingEpoch = false;
                             if (isLatest) {
                                 table.setEpochUnconfirmed(false);
-                                lacksEpochProof = false;
+                                trustEpoch();
                                 hasUnconfirmedRollback = false;
                             }
                         },

@@ -1,6 +1,5 @@
 package dev.tutti.replication.convergence.state;
 
-import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -43,7 +42,6 @@ public final class ReplicaTable {
     private final int shardCount;
     private final int[] ranges;
     private final long bootNanos;
-    private final long bootWallMicros;
     private final Map<Endpoint, Peer> peers = new LinkedHashMap<>();
 
     /** The same peers by their identity, which outlasts a change of address. */
@@ -80,7 +78,6 @@ public final class ReplicaTable {
         incarnation = context.getRandom().nextLong();
         restarts = new RestartTracker(incarnation);
         bootNanos = context.getNowNanos();
-        bootWallMicros = context.loop().getClock().getWallMicros();
     }
 
     /**
@@ -290,7 +287,6 @@ public final class ReplicaTable {
     private boolean updateKeyspace(KeyspaceReplicas keyspace, KeyspaceMetadata definition) {
         RangeTable<ReplicaSet> previousSets = keyspace.replicaSets;
         keyspace.replicaSets = definition.replicaSets();
-        boolean mayHaveAcknowledged = mayHaveAcknowledgedBeforeBoot(definition);
         boolean isMember = context.getMetadata().getNode(nodeId) != null;
         boolean hasNewVersion = false;
         boolean hasRetirement = false;
@@ -314,7 +310,7 @@ public final class ReplicaTable {
             }
             if (admissionEpoch >= 0) {
                 ReplicaState state = admissionEpoch == definition.creationEpoch()
-                        ? chooseFounderState(mayHaveAcknowledged)
+                        ? founderStateSource.get()
                         : chooseNewMemberState(replicaSet);
                 admissions.add(new RangeReplica.Admission(range, replicaSet, admissionEpoch, state, bootNanos));
             }
@@ -351,20 +347,9 @@ public final class ReplicaTable {
         return replicaSet.isUnfilled(nodeId) && !replicaSet.isCurrent(nodeId);
     }
 
-    private ReplicaState chooseFounderState(boolean mayHaveAcknowledged) {
-        ReplicaState state = founderStateSource.get();
-        return mayHaveAcknowledged && state == ReplicaState.READY ? ReplicaState.UNCONFIRMED : state;
-    }
-
     /** A replacement that is new in a move has lost what its predecessor acknowledged, but the fill restores it. */
     private ReplicaState chooseNewMemberState(ReplicaSet replicaSet) {
         return isAwaitingFill(replicaSet) ? ReplicaState.FILL_DISCARDING : ReplicaState.REBUILD_DISCARDING;
-    }
-
-    private boolean mayHaveAcknowledgedBeforeBoot(KeyspaceMetadata definition) {
-        return context.cluster().getStartKind() == StartKind.RESTARTED
-                && context.getMetadata().getTables(definition.id()).stream()
-                        .anyMatch(table -> table.gracePolicy().creationMicros() <= bootWallMicros);
     }
 
     private void resetLinks(RangeReplica replica) {
