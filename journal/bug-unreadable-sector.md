@@ -8,9 +8,9 @@ bytes overwritten with noise were repaired.
 **Cause.** Recovery treated only checksum failures as damage, and read whole files.
 
 **Fix.** The log, manifests, the mirrored files of `cluster/` and the metadata of sorted files are read through `SalvagingReader`: an unreadable
-sector becomes zeros, and the checksums decide. One at the end of the log is reported as damage, since an acknowledged frame would otherwise pass for
-a torn one. More than 64 in one read still end the start, since the device has then failed. Every read error names its file and position.
+sector becomes zeros, and the checksums decide. That [destroyed intact data](bug-read-error-deletes-files.md), and now holds only where another copy is intact or the sector is unused.
+More than 64 in one read still end the start, since the device has then failed. Every read error names its file and position.
 
 **Cost.** None without errors.
 
-**Test.** `DamageTest.startsDespiteUnreadableSectorThatHoldsNothingUnique`, `reportsUnreadableTrailer` and `reportsUnreadableLastFrame`.
+**Test.** `DamageTest.startsDespiteUnreadableSectorThatHoldsNothingUnique` and `reportsUnreadableTrailer`.

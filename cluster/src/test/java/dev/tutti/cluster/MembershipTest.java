@@ -3,6 +3,7 @@ package dev.tutti.cluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.reportAllFills;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
@@ -366,6 +367,22 @@ class MembershipTest {
         disk.flipBit(TestCluster.DIRECTORY.resolve("identity"), 10);
 
         assertThat(node.start().getId()).isEqualTo(1);
+        assertThat(node.getMetadata().getKeyspace("music")).isNotNull();
+    }
+
+    @Test
+    void keepsVoteThatIsUnreadableDuringOneStart() {
+        Node node = TestCluster.start(1).get(0);
+        node.propose(createKeyspace("music", 1));
+        node.machine.losePower();
+        Path file = TestCluster.DIRECTORY.resolve("vote");
+        node.machine.getDisk().failAllReads(file);
+        assertThatThrownBy(() -> node.start().getService()).hasStackTraceContaining("cannot read " + file);
+
+        node.machine.losePower();
+        node.machine.getDisk().failReads(file, 0, 0);
+        node.start().propose(createKeyspace("films", 1));
+
         assertThat(node.getMetadata().getKeyspace("music")).isNotNull();
     }
 

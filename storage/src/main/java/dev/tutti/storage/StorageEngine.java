@@ -40,7 +40,7 @@ public interface StorageEngine {
      */
     boolean admitsRepairedDeletions(boolean hasData);
 
-    /** Returns whether files that a lost manifest described wait for {@link #releaseQuarantinedFiles}. */
+    /** Returns whether quarantined files wait for {@link #releaseQuarantinedFiles}. */
     boolean hasQuarantinedFiles();
 
     /** Deletes the shard's quarantined files, and the quarantined log once every shard has called this. */
@@ -147,8 +147,17 @@ public interface StorageEngine {
      */
     CompletableFuture<Void> acknowledgeDamage(DamageReport report);
 
-    /** Reads damaged blocks again, unless a compaction has dropped them, and serves those that are intact after all. */
+    /**
+     * Reads unreadable files and damaged blocks again, unless they were dropped, and serves those that are intact after
+     * all.
+     */
     CompletableFuture<?> recoverDamagedBlocks();
+
+    /** Returns whether a read error has kept a file from being opened. Each start tries again; until then nothing is purged. */
+    boolean hasUnreadableFiles();
+
+    /** Starts to drop the unreadable files. Call it only once their rows are rebuilt or their loss is accepted. */
+    void quarantineUnreadableFiles();
 
     /**
      * Sets what is called if writing the log or the manifest fails for another reason than a full disk. The engine

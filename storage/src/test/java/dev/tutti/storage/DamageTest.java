@@ -1,8 +1,10 @@
 package dev.tutti.storage;
 
 import static dev.tutti.storage.EngineFixture.ALL_RANGES;
+import static dev.tutti.storage.TestMutations.createDelete;
 import static dev.tutti.storage.TestMutations.createInsert;
 import static dev.tutti.storage.TestMutations.createKey;
+import static dev.tutti.storage.TestMutations.createRowKey;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -60,6 +62,8 @@ class DamageTest {
         assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
 
         fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        fixture.engine.quarantineUnreadableFiles();
+        fixture.simulation.runUntil(() -> !fixture.engine.hasUnreadableFiles());
         fixture.write(createInsert(createKey(1000), 0, 7));
         fixture.restartAfterPowerLoss();
 
@@ -159,13 +163,105 @@ class DamageTest {
         assertReportedUntilAcknowledged();
     }
 
-    @Test
-    void reportsUnreadableLastFrame() {
-        MUTATIONS.subList(0, 3).forEach(fixture::write);
-        fixture.disk.failReads(fixture.listFiles("log-0").getFirst(), 2 * FRAME_BYTES, Integer.MAX_VALUE);
+    @ParameterizedTest
+    @ValueSource(strings = {"data-", "manifest"})
+    void losesNothingIfAFileIsUnreadableDuringOneStart(String namePrefix) throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles(namePrefix).getFirst();
+        fixture.disk.failAllReads(file);
+        assertThatThrownBy(fixture::restartAfterPowerLoss).hasStackTraceContaining("cannot read " + file);
+
+        fixture.disk.failReads(file, 0, 0);
         fixture.restartAfterPowerLoss();
 
-        assertThat(fixture.engine.getDamage().description()).contains("log-0", "unreadable");
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
+    }
+
+    /** Restarts while the trailer of the first file is unreadable, acknowledges the damage, and returns that file. */
+    private Path restartWithUnreadableTrailer() {
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failReads(file, fixture.disk.readFile(file).length - 1, Integer.MAX_VALUE);
+        fixture.restartAfterPowerLoss();
+        fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        return file;
+    }
+
+    private void recoverFile(Path file, boolean isRestarted) {
+        fixture.disk.failReads(file, 0, 0);
+        if (isRestarted) {
+            fixture.restartAfterPowerLoss();
+        } else {
+            fixture.await(fixture.engine.recoverDamagedBlocks());
+        }
+        assertThat(fixture.engine.hasUnreadableFiles()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recoversFileWhoseTrailerWasUnreadableWithoutUndoingLaterDeletes(boolean isRestarted) throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        fixture.await(fixture.engine.compact());
+        Path file = restartWithUnreadableTrailer();
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+        MUTATIONS.forEach(mutation -> fixture.readTimestamps(mutation.key()));
+        fixture.writeFile(
+                List.of(createDelete(createKey(1), createRowKey(0), 500), createInsert(createKey(2), 0, 500)));
+        fixture.engine.setRetentionPolicySource(() -> new TestPolicy(1000, 1000, List.of(), List.of()));
+        fixture.await(fixture.engine.compact());
+
+        recoverFile(file, isRestarted);
+
+        assertThat(fixture.readTimestamps(createKey(1))).doesNotContain(1L);
+        assertThat(fixture.readTimestamps(createKey(2))).containsExactly(500L);
+        assertThat(MUTATIONS.subList(2, MUTATIONS.size()))
+                .allMatch(mutation -> fixture.readTimestamps(mutation.key()).size() == 1);
+        fixture.engine.setRetentionPolicySource(() -> new TestPolicy(1000, 1000, List.of(), List.of()));
+        fixture.await(fixture.engine.compact());
+        assertThat(fixture.scanAll()).hasSize(MUTATIONS.size() - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void appliesDiscardToFileThatWasUnreadable(boolean isRestarted) throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = restartWithUnreadableTrailer();
+        fixture.await(fixture.engine.discard(null, ALL_RANGES, 99));
+        fixture.writeFile(List.of(createInsert(createKey(1000), 0, 500)));
+        fixture.await(fixture.engine.compact());
+
+        recoverFile(file, isRestarted);
+
+        assertThat(fixture.scanAll()).hasSize(MUTATIONS.size() - 100 + 1);
+    }
+
+    @Test
+    void quarantinesUnreadableFileOnRequest() {
+        fixture.writeFile(MUTATIONS);
+        byte[] expected = fixture.disk.readFile(restartWithUnreadableTrailer());
+
+        fixture.engine.quarantineUnreadableFiles();
+        fixture.simulation.runUntil(() -> !fixture.engine.hasUnreadableFiles());
+        assertThat(fixture.engine.hasQuarantinedFiles()).isTrue();
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.engine.getDamage()).isNull();
+        assertThat(fixture.listFiles("quarantined-"))
+                .map(fixture.disk::readFile)
+                .containsExactly(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void losesNothingIfAFrameIsUnreadableDuringOneStart(int frameIndex) throws StorageException {
+        MUTATIONS.subList(0, 3).forEach(fixture::write);
+        Path file = fixture.listFiles("log-0").getFirst();
+        fixture.disk.failReads(file, frameIndex * FRAME_BYTES, Integer.MAX_VALUE);
+        assertThatThrownBy(fixture::restartAfterPowerLoss).hasStackTraceContaining("cannot read " + file);
+
+        fixture.disk.failReads(file, 0, 0);
+        fixture.restartAfterPowerLoss();
+
+        assertThat(fixture.scanAll()).hasSize(3);
     }
 
     @Test

@@ -48,7 +48,7 @@ public final class DurableFile {
         if (!fileSystem.exists(path)) {
             return new Reading(null, false);
         }
-        byte[] file = SalvagingReader.readAllBytes(fileSystem, path);
+        byte[] file = SalvagingReader.readMirroredFile(fileSystem, path, FORMAT);
         byte[] content = FORMAT.decode(file, path);
         if (content == null) {
             LOGGER.error("both copies in {} are damaged", path);

@@ -1,5 +1,6 @@
 package dev.tutti.core.runtime;
 
+import dev.tutti.core.bytes.MirroredFormat;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -33,10 +34,31 @@ public final class SalvagingReader {
         return unreadablePositions;
     }
 
-    public static byte[] readAllBytes(FileSystem fileSystem, Path file) throws IOException {
+    /**
+     * Like {@link FileHandle#read}, with retries.
+     *
+     * @param file the path of handle
+     * @throws UnreadableSectorException if a sector stays unreadable
+     */
+    public static void readFully(FileHandle handle, Path file, long position, byte[] target) throws IOException {
+        NavigableSet<Long> unreadablePositions = read(handle, position, target, 0, target.length);
+        if (!unreadablePositions.isEmpty()) {
+            throw new UnreadableSectorException(file, unreadablePositions.first());
+        }
+    }
+
+    /**
+     * Returns the encoded content of file.
+     *
+     * @throws UnreadableSectorException if no half is intact, but an unreadable one may be
+     */
+    public static byte[] readMirroredFile(FileSystem fileSystem, Path file, MirroredFormat format) throws IOException {
         try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.READ)) {
             var content = new byte[Math.toIntExact(handle.getSize())];
-            read(handle, 0, content, 0, content.length);
+            NavigableSet<Long> unreadablePositions = read(handle, 0, content, 0, content.length);
+            if (!unreadablePositions.isEmpty() && format.decode(content, file) == null) {
+                throw new UnreadableSectorException(file, unreadablePositions.first());
+            }
             return content;
         }
     }

@@ -30,6 +30,7 @@ public final class SimulatedDisk {
     private int failingSyncCount;
     private @Nullable Path unreadableFile;
     private int unreadablePosition;
+    private boolean isWholeFileUnreadable;
     private int remainingReadFailureCount;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
@@ -117,13 +118,19 @@ public final class SimulatedDisk {
     public void failReads(Path file, int position, int failureCount) {
         unreadableFile = file;
         unreadablePosition = position;
+        isWholeFileUnreadable = false;
         remainingReadFailureCount = failureCount;
+    }
+
+    /** Makes every read of file fail until the next call of {@link #failReads}. */
+    public void failAllReads(Path file) {
+        failReads(file, 0, Integer.MAX_VALUE);
+        isWholeFileUnreadable = true;
     }
 
     boolean consumeReadFailure(Path file, long position, int length) {
         return file.equals(unreadableFile)
-                && position <= unreadablePosition
-                && unreadablePosition < position + length
+                && (isWholeFileUnreadable || (position <= unreadablePosition && unreadablePosition < position + length))
                 && remainingReadFailureCount-- > 0;
     }
 

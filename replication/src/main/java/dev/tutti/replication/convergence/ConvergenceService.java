@@ -341,6 +341,7 @@ public final class ConvergenceService implements Convergence {
         rollbacks.startEpochConfirmationIfNeeded();
         waiters.completeWaiters();
         readiness.reportFills();
+        discarder.quarantineUnreadableFilesIfRebuilt();
         discarder.releaseQuarantinedFilesIfNeeded();
         pulls.getFillProgress().updateProgress(table, ConvergenceService::countMissingSnapshots, context.getNowNanos());
         pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, context.getNowNanos());

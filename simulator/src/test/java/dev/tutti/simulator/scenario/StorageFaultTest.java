@@ -81,6 +81,26 @@ class StorageFaultTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false"})
+    void quarantinesUnreadableFileOnlyOnceAllRangesAreRebuilt(boolean hasOnlyCopy, boolean isQuarantined) {
+        if (hasOnlyCopy) {
+            createKeyspaceWithOneCopy();
+        }
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.converge();
+        scenario.flush(node);
+        Path file = listFiles("data-").getFirst();
+        disk.failReads(file, disk.readFile(file).length - 1, Integer.MAX_VALUE);
+        node.getMachine().killProcess();
+        node.start();
+        scenario.simulation.runFor(Duration.ofSeconds(20));
+
+        assertThat(listFiles("quarantined-")).hasSize(isQuarantined ? 1 : 0);
+        assertThat(listFiles("data-").contains(file)).isNotEqualTo(isQuarantined);
+        scenario.requireAllCopies(key, 1);
+    }
+
     @Test
     void dropsExpiredValueWhileReplicaIsAbsentWithoutRestoringItsOlderValue() {
         SimulatedNode absent = scenario.getNode(2);

@@ -154,6 +154,28 @@ public final class Catalog {
         generationListener = listener;
     }
 
+    /**
+     * Returns the entries whose files the start could not open. They are in no view, but discards keep applying to them.
+     * No tombstone may be purged while there is one.
+     */
+    public List<FileEntry> listUnreadableFiles() {
+        return manifest.files().stream().filter(entry -> !isOpen(entry)).toList();
+    }
+
+    private boolean isOpen(FileEntry entry) {
+        return usesByFileId.containsKey(entry.id());
+    }
+
+    /** Adds one of {@link #listUnreadableFiles} to the view. The catalog then owns file. */
+    void addReopenedFile(SortedFile file) {
+        if (isClosed) {
+            tasks.runCleanup(file::close);
+            return;
+        }
+        usesByFileId.put(file.getId(), new FileUse(file));
+        replaceFiles();
+    }
+
     public boolean isLive(long fileId) {
         return manifest.files().stream().anyMatch(entry -> entry.id() == fileId);
     }
@@ -227,6 +249,10 @@ public final class Catalog {
     private Manifest removeObsoleteParts(Manifest changed) {
         var entries = new ArrayList<FileEntry>();
         for (FileEntry entry : changed.files()) {
+            if (!isOpen(entry)) {
+                entries.add(entry);
+                continue;
+            }
             LiveFile source = getUse(entry.id()).describe(entry, changed);
             if (!source.getSpans().isEmpty()) {
                 entries.add(
@@ -256,6 +282,7 @@ public final class Catalog {
     private void replaceFiles() {
         List<LiveFile> oldFiles = view.files().listAll();
         replaceView(new FileSet(pin(manifest.files().stream()
+                .filter(this::isOpen)
                 .map(entry -> getUse(entry.id()).describe(entry, manifest))
                 .toList())));
         unpin(oldFiles);

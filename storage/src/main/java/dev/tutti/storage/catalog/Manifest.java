@@ -143,6 +143,11 @@ public record Manifest(
                     id, sizeBytes, sequence, damagedBlocks, runId, liveSpans, foreignRangeBits, version1Id);
         }
 
+        private FileEntry withRunId(long newRunId) {
+            return new FileEntry(
+                    id, sizeBytes, discardSequence, damagedBlocks, newRunId, liveSpans, foreignRangeBits, version1Id);
+        }
+
         private FileEntry withDamagedBlocks(List<DamagedBlock> blocks) {
             return new FileEntry(
                     id, sizeBytes, discardSequence, blocks, runId, liveSpans, foreignRangeBits, version1Id);
@@ -260,6 +265,13 @@ public record Manifest(
     public Manifest removeSpan(Collection<Long> fileIds, KeySpan span) {
         return withFiles(files.stream()
                 .map(file -> fileIds.contains(file.id()) ? file.removeSpan(span) : file)
+                .toList());
+    }
+
+    /** Makes the file a run by itself, so that files which overlap it may join its former run. */
+    public Manifest removeFromRun(long fileId) {
+        return withFiles(files.stream()
+                .map(file -> file.id() == fileId ? file.withRunId(0) : file)
                 .toList());
     }
 

@@ -32,8 +32,9 @@ public record ManifestFile(FileSystem fileSystem, Path directory) {
     /** Returns null if the file is missing or both halves are corrupt. */
     public @Nullable Manifest read() throws IOException {
         Path file = directory.resolve(NAME);
-        byte[] content =
-                fileSystem.exists(file) ? FORMAT.decode(SalvagingReader.readAllBytes(fileSystem, file), file) : null;
+        byte[] content = fileSystem.exists(file)
+                ? FORMAT.decode(SalvagingReader.readMirroredFile(fileSystem, file, FORMAT), file)
+                : null;
         return content == null ? null : Cbor.decode(content, Manifest.class);
     }
 }

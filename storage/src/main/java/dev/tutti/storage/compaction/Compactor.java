@@ -66,7 +66,7 @@ public final class Compactor {
     private long writtenBytes;
 
     /**
-     * @param stagedRanges returns the ranges of open ingests
+     * @param stagedRanges returns the ranges of open ingests and unreadable files
      * @param writeBarrier completes once the writes accepted so far are visible
      */
     public Compactor(

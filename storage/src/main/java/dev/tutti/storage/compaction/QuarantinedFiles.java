@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's files that a lost manifest described. They are kept for salvage until their space is needed. Thread-safe. */
+/** A node's files that cannot be opened, or that a lost manifest described. They are kept for salvage until their space is needed. Thread-safe. */
 public final class QuarantinedFiles {
     public static final String NAME_PREFIX = "quarantined-";
 
@@ -32,6 +32,25 @@ public final class QuarantinedFiles {
         for (Path directory : shardDirectories) {
             measureFiles(directory);
         }
+    }
+
+    /** Returns a quarantine name for file. File ids are reused, and an earlier file must not be replaced. Blocks. */
+    public static Path findUnusedPath(FileSystem fileSystem, Path file) throws IOException {
+        Path target = file.resolveSibling(NAME_PREFIX + file.getFileName());
+        for (int index = 1; fileSystem.exists(target); index++) {
+            target = file.resolveSibling(NAME_PREFIX + index + "-" + file.getFileName());
+        }
+        return target;
+    }
+
+    /** Durably links a file of shardDirectory into the quarantine. Blocks. */
+    public void addFile(Path shardDirectory, Path file) throws IOException {
+        Path link = findUnusedPath(fileSystem, file);
+        fileSystem.createLink(link, file);
+        fileSystem.syncDirectory(shardDirectory);
+        LOGGER.warn("{} is unreadable and no longer used. It is kept as {}", file, link);
+        measureFile(shardDirectory, link);
+        unreleasedDirectories.add(shardDirectory);
     }
 
     public boolean isRetainedBy(Path shardDirectory) {
@@ -58,9 +77,13 @@ public final class QuarantinedFiles {
 
     private void measureFiles(Path directory) throws IOException {
         for (Path file : listFiles(directory)) {
-            try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.READ)) {
-                sizesByDirectory.merge(directory, handle.getSize(), Long::sum);
-            }
+            measureFile(directory, file);
+        }
+    }
+
+    private void measureFile(Path directory, Path file) throws IOException {
+        try (FileHandle handle = fileSystem.open(file, FileSystem.Mode.READ)) {
+            sizesByDirectory.merge(directory, handle.getSize(), Long::sum);
         }
     }
 

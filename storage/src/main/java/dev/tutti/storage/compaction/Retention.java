@@ -6,7 +6,7 @@ import java.util.BitSet;
 /**
  * What may be removed at one moment. Immutable.
  *
- * @param stagedRanges those of open ingests, whose atoms a compaction cannot see
+ * @param stagedRanges those of open ingests and unreadable files, whose atoms a compaction cannot see
  */
 record Retention(RetentionPolicy policy, BitSet stagedRanges) {
     long getPurgeHorizon(int tableId, int range) {

@@ -21,6 +21,7 @@ import dev.tutti.storage.WriteCallback;
 import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.ManifestFile;
+import dev.tutti.storage.catalog.UnreadableFiles;
 import dev.tutti.storage.compaction.CompactionPlanner;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.compaction.DiskSpace;
@@ -38,6 +39,7 @@ import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.read.ExportService;
 import dev.tutti.storage.read.ReadService;
 import dev.tutti.storage.read.ScanService;
+import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
@@ -66,6 +68,7 @@ public final class LsmEngine implements StorageEngine {
     private final StorageTasks tasks;
     private final Catalog catalog;
     private final DamageTracker damage;
+    private final UnreadableFiles unreadableFiles;
     private final ReadService reads;
     private final ScanService scans;
     private final ExportService exports;
@@ -105,6 +108,8 @@ public final class LsmEngine implements StorageEngine {
         catalog =
                 new Catalog(tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
         damage = new DamageTracker(catalog, rangeCount, recovered.manifest().damage());
+        unreadableFiles = new UnreadableFiles(
+                tasks, catalog, store, file -> space.getQuarantinedFiles().addFile(directory, file));
         reads = new ReadService(tasks, catalog, damage, store, settings);
         scans = new ScanService(tasks, catalog, damage, settings);
         exports = new ExportService(catalog, damage, scans, settings);
@@ -113,7 +118,7 @@ public final class LsmEngine implements StorageEngine {
         ingests = new IngestService(
                 tasks, catalog, store, reads.getCache(), settings, this::awaitIngestTurn, this::onFilesAdded);
         compactor = new Compactor(
-                tasks, catalog, damage, store, settings, space, ingests::getStagedRanges, log::awaitDurable);
+                tasks, catalog, damage, store, settings, space, this::getRangesWithHiddenAtoms, log::awaitDurable);
         planner = new CompactionPlanner(
                 tasks, catalog, compactor, settings, space, manifestFile.directory(), scans::collectPinnedIds);
         log.setFailureListener(this::stopAfterFailure);
@@ -121,6 +126,11 @@ public final class LsmEngine implements StorageEngine {
             retireVersion1Log(manifestFile);
         }
         runMaintenance();
+    }
+
+    /** Returns the ranges with atoms that are in no view yet, and that a tombstone may shadow. */
+    private BitSet getRangesWithHiddenAtoms() {
+        return hasUnreadableFiles() ? KeySelection.createAllRanges(settings.rangeCount()) : ingests.getStagedRanges();
     }
 
     private void retireVersion1Log(ManifestFile manifestFile) {
@@ -352,7 +362,19 @@ public final class LsmEngine implements StorageEngine {
 
     @Override
     public CompletableFuture<?> recoverDamagedBlocks() {
-        return damage.recoverBlocks(tasks, reads.getCache()::invalidate);
+        return unreadableFiles
+                .reopenFiles(reads.getCache()::invalidate)
+                .thenCompose(_ -> damage.recoverBlocks(tasks, reads.getCache()::invalidate));
+    }
+
+    @Override
+    public boolean hasUnreadableFiles() {
+        return !catalog.listUnreadableFiles().isEmpty();
+    }
+
+    @Override
+    public void quarantineUnreadableFiles() {
+        unreadableFiles.quarantineFiles();
     }
 
     @Override

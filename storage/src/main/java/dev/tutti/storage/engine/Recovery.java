@@ -1,7 +1,9 @@
 package dev.tutti.storage.engine;
 
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.UnreadableSectorException;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.DamageTracker;
@@ -54,6 +56,7 @@ final class Recovery {
     private final Memtable memtable;
     private final SortedMap<String, byte[]> state = new TreeMap<>();
     private final List<SortedFile> files = new ArrayList<>();
+    private final List<Path> corruptPaths = new ArrayList<>();
 
     /** In the order of their replay. */
     private final List<LogRecovery> logs = new ArrayList<>();
@@ -156,6 +159,10 @@ final class Recovery {
         if (!result.layout().isLogShared()) {
             result = result.joinSharedLog(layout, endPosition);
         }
+        for (Path path : corruptPaths) {
+            fileSystem.rename(path, QuarantinedFiles.findUnusedPath(fileSystem, path));
+            fileSystem.syncDirectory(directory);
+        }
         if (!result.equals(storedManifest)) {
             manifestFile.write(result);
         }
@@ -177,7 +184,8 @@ final class Recovery {
         for (String name : fileSystem.list(directory)) {
             if (FileStore.parseFileId(name).isPresent()
                     || LogLayout.parseSegment(name).isPresent()) {
-                fileSystem.rename(directory.resolve(name), directory.resolve(QuarantinedFiles.NAME_PREFIX + name));
+                Path file = directory.resolve(name);
+                fileSystem.rename(file, QuarantinedFiles.findUnusedPath(fileSystem, file));
             }
         }
         fileSystem.syncDirectory(directory);
@@ -212,7 +220,7 @@ final class Recovery {
                 shard, manifestFile, result, Objects.requireNonNull(store), files, memtable, state, endPosition);
     }
 
-    /** Adds the intact files to files, and returns the manifest without the others. */
+    /** Adds the intact files to files, and returns the manifest without the missing and the corrupt ones. */
     private Manifest openFiles(Manifest storedManifest, FileStore store, List<SortedFile> files) throws IOException {
         Manifest manifest = storedManifest;
         for (FileEntry entry : storedManifest.files()) {
@@ -223,12 +231,24 @@ final class Recovery {
                     files.add(entry.open(store));
                     continue;
                 }
+            } catch (UnreadableSectorException e) {
+                checkFirstSectorIsReadable(path);
+                manifest = addDamage(manifest.removeFromRun(entry.id()), false, String.valueOf(e.getMessage()));
+                continue;
             } catch (MalformedDataException e) {
+                corruptPaths.add(path);
                 defect = "corrupt: " + e.getMessage();
             }
             manifest = addDamage(manifest.removeFiles(List.of(entry.id())), false, path + " is " + defect);
         }
         return manifest;
+    }
+
+    /** An I/O error at both ends of a file indicates an outage of the device, after which a start needs no rebuild. */
+    private void checkFirstSectorIsReadable(Path path) throws IOException {
+        try (FileHandle handle = fileSystem.open(path, FileSystem.Mode.READ)) {
+            handle.read(0, new byte[1], 0, (int) Math.min(1, handle.getSize()));
+        }
     }
 
     private Manifest addDamage(Manifest manifest, boolean isStateLost, String description) {

@@ -64,6 +64,7 @@ public final class SortedFile {
      *
      * @param version1Id the id under which the file was written, which matters only in format version 1
      * @throws MalformedDataException if the size, trailer, summary or root index is wrong
+     * @throws dev.tutti.core.runtime.UnreadableSectorException if one of them is unreadable
      */
     public static SortedFile open(FileStore store, long id, long sizeBytes, long version1Id) throws IOException {
         FileHandle handle = store.getFileSystem().open(store.getPath(id), FileSystem.Mode.READ);
@@ -120,7 +121,7 @@ public final class SortedFile {
             throw new MalformedDataException("block of " + length + " bytes at offset " + offset);
         }
         var stored = new byte[length];
-        SalvagingReader.read(handle, offset, stored, 0, length);
+        SalvagingReader.readFully(handle, store.getPath(id), offset, stored);
         return stored;
     }
 

@@ -39,7 +39,7 @@ record Trailer(@Nullable UUID uniqueId, int rootLength, int summaryLength) {
             throw new MalformedDataException("size is " + sizeBytes + " bytes, less than a trailer");
         }
         var tail = new byte[STORED_BYTES];
-        SalvagingReader.read(handle, sizeBytes - STORED_BYTES, tail, 0, STORED_BYTES);
+        SalvagingReader.readFully(handle, path, sizeBytes - STORED_BYTES, tail);
         boolean isVersion1 = Bytes.getInt(tail, STORED_BYTES - COMMON_BYTES + Integer.BYTES) == 1;
         int length = isVersion1 ? VERSION_1_STORED_BYTES : STORED_BYTES;
         var content = new ByteWriter();

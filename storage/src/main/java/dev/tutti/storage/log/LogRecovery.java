@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.SalvagingReader;
+import dev.tutti.core.runtime.UnreadableSectorException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class LogRecovery {
      * Passes the payload of every intact frame at or after startPosition to consumer.
      *
      * @param isCreated whether the first segment is known to have existed
+     * @throws UnreadableSectorException if an unreadable sector may hold part of a frame
      */
     public void replay(long startPosition, boolean isCreated, Consumer<ByteReader> consumer) throws IOException {
         endPosition = startPosition;
@@ -55,6 +57,7 @@ public final class LogRecovery {
                 continue;
             }
             if (position != endPosition) {
+                checkReadable(endPosition, position);
                 damage = "log is corrupt from position " + endPosition + " to " + position;
             }
             endPosition = position;
@@ -78,9 +81,15 @@ public final class LogRecovery {
             }
         }
         // An acknowledged last frame that cannot be read would pass for a torn or unwritten one.
-        Long unreadablePosition = unreadablePositions.ceiling(endPosition);
-        if (unreadablePosition != null && unreadablePosition < Math.max(writtenEndPosition, endPosition + 1)) {
-            damage = layout.getPath(layout.getSegment(unreadablePosition)) + " is unreadable at the end of the log";
+        checkReadable(endPosition, Math.max(writtenEndPosition, endPosition + 1));
+    }
+
+    /** A started engine overwrites the log, which would destroy frames that a later start may be able to read. */
+    private void checkReadable(long start, long end) throws UnreadableSectorException {
+        Long position = unreadablePositions.ceiling(start);
+        if (position != null && position < end) {
+            throw new UnreadableSectorException(
+                    layout.getPath(layout.getSegment(position)), layout.getOffset(position));
         }
     }
 

@@ -91,6 +91,16 @@ public final class Discarder {
                 });
     }
 
+    /** Drops unreadable files once every range is whole again, through a rebuild or the operator's override. */
+    public void quarantineUnreadableFilesIfRebuilt() {
+        if (context.storage().hasUnreadableFiles()
+                && context.storage().getDamage() == null
+                && !table.getReplicas().isEmpty()
+                && table.getReplicas().stream().allMatch(replica -> replica.getPhase() == ReplicaState.Phase.WHOLE)) {
+            context.storage().quarantineUnreadableFiles();
+        }
+    }
+
     /** Deletes quarantined files from a full disk, unless they may hold the last copy of a range. */
     public void releaseQuarantinedFilesIfNeeded() {
         if (context.storage().isDiskFull()
