@@ -19,8 +19,7 @@ the drivers' retry rules and the semantics of `rename` and `fsync`. It found no 
 
 Left open:
 
-- Peers are trusted. A message that cannot be parsed is dropped, but one that parses and breaks an invariant, such as
-  unsorted rows or a missing CBOR component, is applied or stops the node. Checksums and mutual TLS are the only guard.
+- Peers are trusted, apart from [two checks of their messages](bug-invalid-peer-messages.md).
 - `requests.timeout` applies per attempt, so a read that repairs or retries can take a small multiple of it.
 
 ## Changed tests

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,9 @@ public final class Cbor {
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .build();
 
+    private static final ObjectMapper MESSAGE_MAPPER =
+            MAPPER.copy().registerModule(new SimpleModule().setDeserializerModifier(new RequiredComponents()));
+
     private Cbor() {}
 
     /**
@@ -29,7 +33,7 @@ public final class Cbor {
      */
     public static void prepare(Class<?> type) {
         var _ = MAPPER.writerFor(type);
-        var _ = MAPPER.readerFor(type);
+        var _ = MESSAGE_MAPPER.readerFor(type);
     }
 
     public static byte[] encode(Object value) {
@@ -42,14 +46,22 @@ public final class Cbor {
     }
 
     public static <T> T decode(byte[] array, Class<T> type) {
-        return decode(array, 0, array.length, type);
+        return readValue(MAPPER, array, 0, array.length, type);
     }
 
-    /** @throws MalformedDataException if the bytes do not encode a value of the type */
+    /**
+     * Decodes a message of another node.
+     *
+     * @throws MalformedDataException if the bytes do not encode a value of the type with all its {@link RequiredComponents}
+     */
     public static <T> T decode(byte[] array, int offset, int length, Class<T> type) {
+        return readValue(MESSAGE_MAPPER, array, offset, length, type);
+    }
+
+    private static <T> T readValue(ObjectMapper mapper, byte[] array, int offset, int length, Class<T> type) {
         T value;
         try {
-            value = MAPPER.readValue(array, offset, length, type);
+            value = mapper.readValue(array, offset, length, type);
         } catch (IOException e) {
             throw new MalformedDataException("invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
         }

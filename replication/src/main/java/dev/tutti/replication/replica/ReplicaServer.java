@@ -5,12 +5,15 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowOrder;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves a {@link Replica} to remote coordinators. Confined to the shard's event loop.
@@ -21,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  * </pre>
  */
 public final class ReplicaServer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaServer.class);
+
     /** Bounds the requests that wait for this shard to reach their coordinator's epoch. */
     private static final int MAX_WAITING_COUNT = 4096;
 
@@ -60,6 +65,11 @@ public final class ReplicaServer {
         shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
         Mutation mutation = Mutation.readFrom(payload);
+        if (!RowOrder.isAscending(mutation.rows())) {
+            LOGGER.error("Refused a write from {}: its rows or cells are out of order", sender);
+            responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
+            return;
+        }
         Mutation.Times times = mutation.computeTimes();
         if (mustAwaitEpoch(fence, sender)) {
             runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
