@@ -1,0 +1,20 @@
+# Tests that excused a fault
+
+A model that had not written these tests went through each check that had been dropped or loosened, up to b18cc03 and by the fixes after it.
+
+| Check | Finding |
+|---|---|
+| The simulator excused an unnoticed old disk | Only `--profile TIMED_PROOFS` still does, where it is the stated cost of `trust_timed_disk_proofs` |
+| Seeds drew only restores that could be detected, and CI never ran `OLD_DISKS` | Every restore of one disk is drawn, with its marker too, and CI runs 150 seeds of the profile |
+| CQL statements ran only at QUORUM, mostly with `cql.allow_changes_with_silent_nodes` | A third now run at ONE, and half of the seeds use the default. Without the warning of a change that a member missed, seed 331 failed |
+| A read at ALL may miss a write at ONE after the loss of a copy; no seed loses two copies | Both are outside the promises |
+| Two safeguard removals no longer applied to the code | Corrected. CI now checks that every removal applies |
+| Two of three killed processes answer and vote | Restored in `DiskFaultTest` |
+| `ReadinessTest` let a restarted peer vouch | Only with timed proofs |
+| `tutti verify` requires only the writes from before its start | Right: a row that always has a write in flight is never equal on all replicas at one moment |
+| Drivers get 20 s in tests, not their defaults of 2 s and 600 ms | Kept. The defaults would make each test a speed target on a shared machine. A hang still fails |
+| `DriverTest` skips a missing driver | Not in CI, which sets `TUTTI_REQUIRE_DRIVERS` |
+| The gocql scenario repeats requests after a kill | Right: gocql has no default retry policy. Only errors are repeated; a wrong answer fails at once |
+| Tests of stale nodes and of timed proofs now set a switch | The default refuses the change or the quorum that they need. `SilentMemberTest`, `StaleSchemaTest`, `RolledBackSealTest` and the `ByDefault` cases of `DiskProofTest` are their twins |
+| Two recorded histories passed only after their clocks or their checker were corrected | They cannot be recorded again without the machines. Later histories were recorded on one machine, with one clock |
+| The differential test needs a running Cassandra, and generates no expiry and no filter | Unchanged. Expiry and filters are compared with models instead |
