@@ -11,6 +11,7 @@ import dev.tutti.cluster.admission.RemovalGuard;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.Gossiper;
@@ -23,6 +24,7 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.MarkerVoter;
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
@@ -30,6 +32,7 @@ import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
 import dev.tutti.cluster.paxos.AdoptionConfirmer;
 import dev.tutti.cluster.paxos.FillReportBatcher;
+import dev.tutti.cluster.paxos.IntentCoordinator;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.VoteStore;
 import dev.tutti.core.runtime.EventLoop;
@@ -61,6 +64,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final EpochBroadcaster broadcaster;
     private final AdoptionWaiter adoptions;
     private final AdoptionConfirmer confirmer;
+    private final IntentCoordinator intentCoordinator;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final Acceptor acceptor;
@@ -100,6 +104,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         gossiper = new Gossiper(
                 context,
                 fetcher,
+                lease,
                 board,
                 clockMonitor,
                 clock,
@@ -119,6 +124,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 board::isAlive);
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
+        intentCoordinator = new IntentCoordinator(context, proposer, broadcaster, adoptions);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
@@ -203,6 +209,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         Activator.start(context, proposer, board);
         DepartureCompleter.start(context, proposer);
         confirmer.start();
+        intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
@@ -290,13 +297,27 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         if (change instanceof RingChange.ReportFilled report) {
             return Futures.callOn(context.loop(), () -> fillReports.submitReport(report));
         }
+        return Futures.callOn(context.loop(), () -> waitForMembers(proposeGuarded(change, precondition)));
+    }
+
+    @Override
+    public CompletableFuture<ClusterMetadata> proposeWithIntent(
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
         return Futures.callOn(
                 context.loop(),
-                () -> proposeGuarded(change, precondition)
-                        .thenCompose(metadata ->
-                                broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata))
-                        .exceptionallyCompose(failure ->
-                                waitIfDuplicate(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure))));
+                () -> waitForMembers(intentCoordinator.proposeChange(change, precondition, requiresAllMembers)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents) {
+        return Futures.callOn(context.loop(), () -> intentCoordinator.waitUntilEnded(intents));
+    }
+
+    private CompletableFuture<ClusterMetadata> waitForMembers(CompletableFuture<ClusterMetadata> proposal) {
+        return proposal.thenCompose(metadata ->
+                        broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata))
+                .exceptionallyCompose(
+                        failure -> waitIfDuplicate(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }
 
     /** The loser of a race to create an object goes on to use it, perhaps through any node. */
@@ -328,10 +349,9 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch) {
         return Futures.callOn(
-                context.loop(),
-                () -> adoptions.waitUntilMembersAdopt(replicaGroups, epoch).thenCompose(this::confirmAdoptions));
+                context.loop(), () -> adoptions.waitUntilMembersAdopt(epoch).thenCompose(this::confirmAdoptions));
     }
 
     /** Precedes the response, so that a dropped name can be used again even if a node stops right after it. */

@@ -2,7 +2,9 @@ package dev.tutti.cluster;
 
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClusterClock;
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +43,17 @@ public interface ClusterService {
     /** @param precondition sees the epoch that the change would follow; it may throw {@link ChangeFailedException} */
     CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition);
 
+    /**
+     * Like {@link #propose}, but a change that voids writes follows a {@link ChangeIntent}.
+     *
+     * @param requiresAllMembers whether the change fails as UNAVAILABLE if a member is silent about the intent
+     */
+    CompletableFuture<ClusterMetadata> proposeWithIntent(
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers);
+
+    /** Completes with true once {@link #getMetadata} has none of intents, or with false after 3 probe intervals. */
+    CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents);
+
     /** Returns whether statements may be planned by {@link #getMetadata} at this monotonic time. One volatile read. */
     boolean hasMetadataLease(long nowNanos);
 
@@ -64,11 +77,11 @@ public interface ClusterService {
     CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch);
 
     /**
-     * Completes with an empty list once no member is silent, and every majority of each of replicaGroups with several
-     * nodes has one that holds the epoch durably. Completes with the addresses of the silent members as soon as one is
+     * Completes with an empty list once no member is silent, and all but at most one hold the epoch
+     * durably. Completes with the addresses of the silent members as soon as one is
      * known to be down, or after 10 probe intervals. Otherwise fails with {@link ChangeFailedException}.
      */
-    CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch);
+    CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch);
 
     /**
      * Asks every member that is not declared dead. It is silent unless it answers that it holds the epoch durably, or

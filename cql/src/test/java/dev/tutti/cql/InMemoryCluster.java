@@ -8,7 +8,9 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClusterClock;
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.ArrayList;
@@ -78,12 +80,23 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public CompletableFuture<ClusterMetadata> proposeWithIntent(
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+        return propose(change, precondition);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents) {
+        return CompletableFuture.completedFuture(true);
+    }
+
+    @Override
     public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 

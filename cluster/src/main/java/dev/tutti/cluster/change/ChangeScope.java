@@ -34,7 +34,7 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
                 createInKeyspace(true, alteration.keyspace(), "table", alteration.table(), "ttl");
             case SchemaChange.AddColumns(var keyspace, var table, var columns, var _) ->
                 createForColumns(false, keyspace, table, columns.stream().map(SchemaChange.ColumnDefinition::name));
-            case SchemaChange.DropColumns(var keyspace, var table, var columns, var _) ->
+            case SchemaChange.DropColumns(var keyspace, var table, var columns, var _, var _) ->
                 createForColumns(true, keyspace, table, columns.stream());
             case TypeChange.AddField addition -> createInKeyspace(true, addition.keyspace(), "type", addition.type());
             case TypeChange.RenameFields renaming ->
@@ -75,6 +75,14 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
         return new ChangeScope(null, List.of(List.of(path)), mayVoid);
     }
 
+    /** Returns the paths of the changes that void a write to these columns. */
+    public static List<List<String>> createWritePaths(String keyspace, String table, Stream<String> columns) {
+        return Stream.concat(
+                        Stream.of(createPath(keyspace, "table", table, "rows")),
+                        columns.map(column -> createColumnPath(keyspace, table, column)))
+                .toList();
+    }
+
     static List<String> createColumnPath(String keyspace, String table, String column) {
         return createPath(keyspace, "table", table, "column", column);
     }
@@ -96,6 +104,11 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
                     .stream().flatMap(each -> each.listReplicaGroups().stream()).toList();
             return List.of(new PendingChange(paths.getFirst(), latest.getEpoch(), groups));
         }
+        return findRecordedChanges(latest);
+    }
+
+    /** Returns the pending changes that latest records for one of the paths. */
+    public List<PendingChange> findRecordedChanges(ClusterMetadata latest) {
         return latest.getSnapshot().schema().pendingChanges().stream()
                 .filter(pending -> paths.stream().anyMatch(pending::coversPath))
                 .toList();

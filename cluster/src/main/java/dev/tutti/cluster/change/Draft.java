@@ -1,5 +1,6 @@
 package dev.tutti.cluster.change;
 
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
@@ -39,6 +40,7 @@ final class Draft {
     final SortedMap<String, Role> roles = new TreeMap<>();
     final List<PendingChange> pendingChanges;
     final List<Truncation> recentTruncations;
+    final List<ChangeIntent> intents;
     List<Integer> acceptorIds;
     RangeTable<int[]> targetRing;
     RangeTable<int[]> settledRing;
@@ -61,6 +63,7 @@ final class Draft {
         base.roles().forEach(role -> roles.put(role.name(), role));
         pendingChanges = new ArrayList<>(base.schema().pendingChanges());
         recentTruncations = new ArrayList<>(base.schema().recentTruncations());
+        intents = new ArrayList<>(base.schema().intents());
         acceptorIds = base.topology().acceptorIds();
         targetRing = base.topology().targetRing();
         settledRing = base.topology().settledRing();
@@ -113,7 +116,8 @@ final class Draft {
                         nextTableId,
                         schemaEpoch,
                         List.copyOf(pendingChanges),
-                        List.copyOf(recentTruncations)),
+                        List.copyOf(recentTruncations),
+                        List.copyOf(intents)),
                 List.copyOf(roles.values()));
     }
 

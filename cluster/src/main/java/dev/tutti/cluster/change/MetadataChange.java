@@ -27,6 +27,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RoleChange.GrantRights.class),
     @JsonSubTypes.Type(RoleChange.RevokeRights.class),
     @JsonSubTypes.Type(ConfirmAdoption.class),
+    @JsonSubTypes.Type(IntentChange.BeginIntent.class),
+    @JsonSubTypes.Type(IntentChange.EndIntent.class),
     @JsonSubTypes.Type(RingChange.Join.class),
     @JsonSubTypes.Type(RingChange.Activate.class),
     @JsonSubTypes.Type(RingChange.Replace.class),
@@ -38,4 +40,4 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.ReportFilled.class),
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })
-public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange, ConfirmAdoption {}
+public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange, ConfirmAdoption, IntentChange {}

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.change;
 
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MetadataSnapshot;
@@ -30,7 +31,7 @@ public final class MetadataEditor {
                 identity,
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
-                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of()),
+                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of()),
                 List.of());
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
     }
@@ -55,6 +56,13 @@ public final class MetadataEditor {
             return base;
         }
         return new ClusterMetadata(editor.draft.toSnapshot());
+    }
+
+    /** Returns whether change would void writes if it followed base, and all members know {@link ChangeIntent}. */
+    public static boolean needsIntent(ClusterMetadata base, SchemaChange change) {
+        return ChangeScope.of(change).mayVoid()
+                && previewChange(base, change).getSnapshot().schema().pendingChanges().stream()
+                        .anyMatch(pending -> pending.epoch() > base.getEpoch());
     }
 
     /** Returns the next epoch after one change, with every node alive. */
@@ -92,6 +100,13 @@ public final class MetadataEditor {
             case SchemaChange schemaChange -> new SchemaEditor(draft).apply(schemaChange);
             case RoleChange roleChange -> new RoleEditor(draft).apply(roleChange);
             case RingChange ringChange -> new MembershipEditor(draft).apply(ringChange);
+            case IntentChange.BeginIntent(var id, var ownerId, var paths) ->
+                draft.intents.add(new ChangeIntent(id, ownerId, paths, draft.epoch));
+            case IntentChange.EndIntent(long id) ->
+                Draft.require(
+                        draft.intents.removeIf(intent -> intent.id() == id),
+                        ChangeFailedException.Reason.NOT_FOUND,
+                        "intentId=" + id + " has ended");
             case ConfirmAdoption(long epoch) ->
                 Draft.require(
                         draft.pendingChanges.removeIf(pending -> pending.epoch() <= epoch),

@@ -20,6 +20,21 @@ public sealed interface SchemaChange extends MetadataChange
                 SchemaChange.InheritDeletions,
                 SchemaChange.TruncateTable,
                 SchemaChange.DropTable {
+    /**
+     * Returns the change as made by the request with this default timestamp, which a driver's repeat keeps. The repeat
+     * of a truncation or drop is rejected as OUTCOME_UNKNOWN.
+     */
+    default SchemaChange withClientTimestamp(long timestamp) {
+        return switch (this) {
+            case TruncateTable truncation -> new TruncateTable(truncation.keyspace(), truncation.table(), timestamp);
+            case DropKeyspace drop -> new DropKeyspace(drop.keyspace(), timestamp);
+            case DropTable drop -> new DropTable(drop.keyspace(), drop.table(), timestamp);
+            case DropColumns drop ->
+                new DropColumns(drop.keyspace(), drop.table(), drop.columns(), drop.ignoresMissing(), timestamp);
+            default -> this;
+        };
+    }
+
     /** A column without an id. The order of the definitions of one key kind is the order of that key. */
     record ColumnDefinition(String name, ColumnKind kind, String type, boolean isDescending) {}
 
@@ -36,7 +51,11 @@ public sealed interface SchemaChange extends MetadataChange
         }
     }
 
-    record DropKeyspace(String keyspace) implements SchemaChange {}
+    record DropKeyspace(String keyspace, @Nullable Long clientTimestamp) implements SchemaChange {
+        public DropKeyspace(String keyspace) {
+            this(keyspace, null);
+        }
+    }
 
     record CreateTable(String keyspace, String table, List<ColumnDefinition> columns, TableOptions options)
             implements SchemaChange {}
@@ -46,8 +65,16 @@ public sealed interface SchemaChange extends MetadataChange
             implements SchemaChange {}
 
     /** With ignoresMissing, unknown columns are skipped; without, they make the change INVALID. */
-    record DropColumns(String keyspace, String table, List<String> columns, boolean ignoresMissing)
-            implements SchemaChange {}
+    record DropColumns(
+            String keyspace,
+            String table,
+            List<String> columns,
+            boolean ignoresMissing,
+            @Nullable Long clientTimestamp) implements SchemaChange {
+        public DropColumns(String keyspace, String table, List<String> columns, boolean ignoresMissing) {
+            this(keyspace, table, columns, ignoresMissing, null);
+        }
+    }
 
     /** Null leaves an option as it is. */
     record AlterTableOptions(
@@ -89,5 +116,10 @@ public sealed interface SchemaChange extends MetadataChange
         }
     }
 
-    record DropTable(String keyspace, String table) implements SchemaChange {}
+    record DropTable(
+            String keyspace, String table, @Nullable Long clientTimestamp) implements SchemaChange {
+        public DropTable(String keyspace, String table) {
+            this(keyspace, table, null);
+        }
+    }
 }

@@ -18,12 +18,14 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Applies schema changes to a draft. */
 final class SchemaEditor {
@@ -52,8 +54,10 @@ final class SchemaEditor {
             case SchemaChange.AlterTableOptions alteration -> alterOptions(alteration);
             case SchemaChange.InheritDeletions inheritance -> inheritDeletions(inheritance);
             case SchemaChange.TruncateTable truncation -> truncateTable(truncation);
-            case SchemaChange.DropTable(var keyspace, var table) -> {
-                draft.tables.remove(requireTable(keyspace, table).id());
+            case SchemaChange.DropTable(var keyspace, var table, var clientTimestamp) -> {
+                int tableId = requireTable(keyspace, table).id();
+                recordDrop(change, clientTimestamp, "table " + table);
+                draft.tables.remove(tableId);
                 draft.addPendingChange(change);
             }
         }
@@ -89,6 +93,7 @@ final class SchemaEditor {
 
     private void dropKeyspace(SchemaChange.DropKeyspace drop) {
         KeyspaceMetadata keyspace = requireKeyspace(draft, drop.keyspace());
+        recordDrop(drop, drop.clientTimestamp(), "keyspace " + drop.keyspace());
         draft.addPendingChange(ChangeScope.of(drop).paths().getFirst(), keyspace.listReplicaGroups());
         draft.keyspaces.remove(keyspace.id());
         draft.tables.values().removeIf(table -> table.keyspaceId() == keyspace.id());
@@ -119,9 +124,7 @@ final class SchemaEditor {
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
         TableMetadata table = requireTable(truncation.keyspace(), truncation.table());
-        if (truncation.clientTimestamp() != null && draft.recordsPendingChanges()) {
-            recordTruncation(table, truncation.clientTimestamp());
-        }
+        recordTruncation(table.uuid(), truncation.clientTimestamp(), "truncated table " + table.name());
         draft.addPendingChange(truncation);
         putEmptyTable(
                 table.uuid(),
@@ -134,22 +137,31 @@ final class SchemaEditor {
         draft.tables.remove(table.id());
     }
 
+    /** The object is identified by its name, because a repeat would drop the one that was created since. */
+    private void recordDrop(SchemaChange drop, @Nullable Long clientTimestamp, String description) {
+        byte[] name = ChangeScope.of(drop).paths().toString().getBytes(StandardCharsets.UTF_8);
+        recordTruncation(UUID.nameUUIDFromBytes(name), clientTimestamp, "dropped " + description);
+    }
+
     /** A driver may repeat a request whose connection broke, which would delete the rows written since the first. */
-    private void recordTruncation(TableMetadata table, long clientTimestamp) {
+    private void recordTruncation(UUID uuid, @Nullable Long clientTimestamp, String effect) {
+        if (clientTimestamp == null || !draft.recordsPendingChanges()) {
+            return;
+        }
         List<Truncation> recent = draft.recentTruncations.stream()
                 .filter(earlier -> draft.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
                 .toList();
         require(
                 recent.stream()
-                        .noneMatch(earlier -> earlier.tableUuid().equals(table.uuid())
-                                && earlier.clientTimestamp() == clientTimestamp),
+                        .noneMatch(earlier ->
+                                earlier.tableUuid().equals(uuid) && earlier.clientTimestamp() == clientTimestamp),
                 ChangeFailedException.Reason.OUTCOME_UNKNOWN,
-                "a request with the same client timestamp " + clientTimestamp + " has truncated table " + table.name()
+                "a request with the same client timestamp " + clientTimestamp + " has " + effect
                         + ", so this one was not applied again");
         draft.recentTruncations.clear();
         draft.recentTruncations.addAll(
                 recent.subList(Math.max(0, recent.size() + 1 - MAX_RECENT_TRUNCATION_COUNT), recent.size()));
-        draft.recentTruncations.add(new Truncation(table.uuid(), clientTimestamp, draft.wallMicros));
+        draft.recentTruncations.add(new Truncation(uuid, clientTimestamp, draft.wallMicros));
     }
 
     private void putEmptyTable(
@@ -221,6 +233,9 @@ final class SchemaEditor {
         List<ColumnMetadata> columns = table.columns().stream()
                 .filter(column -> !droppedIds.contains(column.id()))
                 .toList();
+        if (columns.size() < table.columns().size()) {
+            recordDrop(change, change.clientTimestamp(), "the columns " + change.columns());
+        }
         updateTable(table, columns, List.copyOf(droppedIds), List.copyOf(drops), table.options());
         change.columns().stream()
                 .filter(name -> table.getColumn(name) != null)

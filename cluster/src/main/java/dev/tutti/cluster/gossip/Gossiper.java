@@ -5,6 +5,7 @@ import dev.tutti.cluster.gossip.GossipProtocol.IndirectAck;
 import dev.tutti.cluster.gossip.GossipProtocol.IndirectPing;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.Futures;
 import java.util.HashSet;
@@ -53,6 +54,7 @@ public final class Gossiper {
     public Gossiper(
             MemberContext context,
             EpochFetcher fetcher,
+            MetadataLease lease,
             StatusBoard board,
             ClockMonitor clockMonitor,
             ClusterClock clusterClock,
@@ -64,7 +66,8 @@ public final class Gossiper {
         this.clusterClock = clusterClock;
         overlay = new Overlay(List.of(), context.localNodeId());
         table = new RumorTable(context.localNodeId(), this::handleRumorChange);
-        exchange = new RumorExchange(context, fetcher, table, clockMonitor, clusterClock, foreignClusterListener);
+        exchange =
+                new RumorExchange(context, fetcher, lease, table, clockMonitor, clusterClock, foreignClusterListener);
     }
 
     /** Completes once the neighbours that answer promptly have supplied their rumors, clocks and epochs. */

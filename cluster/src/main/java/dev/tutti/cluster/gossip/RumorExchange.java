@@ -4,6 +4,7 @@ import dev.tutti.cluster.gossip.GossipProtocol.Ack;
 import dev.tutti.cluster.gossip.GossipProtocol.Ping;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.Collection;
@@ -27,6 +28,7 @@ final class RumorExchange {
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
+    private final MetadataLease lease;
     private final RumorTable table;
     private final ClockMonitor clockMonitor;
     private final ClusterClock clusterClock;
@@ -37,12 +39,14 @@ final class RumorExchange {
     RumorExchange(
             MemberContext context,
             EpochFetcher fetcher,
+            MetadataLease lease,
             RumorTable table,
             ClockMonitor clockMonitor,
             ClusterClock clusterClock,
             Gossiper.ForeignClusterListener foreignClusterListener) {
         this.context = context;
         this.fetcher = fetcher;
+        this.lease = lease;
         this.table = table;
         this.clockMonitor = clockMonitor;
         this.clusterClock = clusterClock;
@@ -110,6 +114,7 @@ final class RumorExchange {
                 .thenApply(ack -> {
                     // A shard that sees the clock confirmed by this peer must also see the peer alive.
                     mergeRumors(ack.rumors());
+                    lease.recordPeerEpoch(ack.epoch());
                     clockMonitor.recordSample(nodeId, ack.wallMicros(), sendNanos);
                     clusterClock.adoptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());

@@ -45,31 +45,25 @@ public final class AdoptionWaiter {
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#waitUntilMembersAdopt}. */
-    public CompletableFuture<List<String>> waitUntilMembersAdopt(List<List<Integer>> replicaGroups, long epoch) {
-        return pollMembers(
-                replicaGroups, epoch, silent -> silent.stream().anyMatch(node -> !isAlive.test(node.id())), true);
+    public CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch) {
+        return pollMembers(epoch, silent -> silent.stream().anyMatch(node -> !isAlive.test(node.id())), true);
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#waitUntilQuorumsAdopt}. */
     public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
-        return pollMembers(replicaGroups, epoch, _ -> intersectsEveryQuorum(replicaGroups, epoch), false);
+        return pollMembers(epoch, _ -> intersectsEveryQuorum(replicaGroups, epoch), false);
     }
 
     /**
-     * Completes with the silent members once mayEnd accepts them, or once there is none and every quorum of several
-     * replicas has a durable copy of epoch. The latter is needed because refusing members that restart together forget
-     * the epoch, whereas a single one coordinates nothing before it has reached a peer.
+     * Completes with the silent members once mayEnd accepts them, or once there is none and at most one member lacks a
+     * durable copy of epoch. Refusing members that restart together forget the epoch and confirm each other, whereas a
+     * single one plans nothing before it has the epoch of a peer.
      *
-     * @param reportsSilentAtTimeout whether the timeout completes with the silent members, if any, instead of failing
+     * @param needsAllMembers whether mayEnd is ignored while no member is silent, and the timeout completes with the silent members, if any, instead of failing
      */
     private CompletableFuture<List<String>> pollMembers(
-            List<List<Integer>> replicaGroups,
-            long epoch,
-            Predicate<List<NodeInfo>> mayEnd,
-            boolean reportsSilentAtTimeout) {
+            long epoch, Predicate<List<NodeInfo>> mayEnd, boolean needsAllMembers) {
         long deadlineNanos = context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS);
-        List<List<Integer>> sharedGroups =
-                replicaGroups.stream().filter(nodeIds -> nodeIds.size() > 1).toList();
         var inquiry = new Inquiry(epoch);
         IntPredicate lacksEpoch = nodeId -> !broadcaster.hasAdopted(nodeId, epoch);
         IntPredicate isSilent = lacksEpoch.and(inquiry::lacksAnswer);
@@ -77,14 +71,15 @@ public final class AdoptionWaiter {
                     List<NodeInfo> silent = listMembers(isSilent);
                     boolean isLate = context.getNowNanos() - deadlineNanos >= 0;
                     if (silent.isEmpty()
-                            ? intersectsEveryQuorum(sharedGroups, epoch)
-                            : mayEnd.test(silent) || (isLate && reportsSilentAtTimeout)) {
+                            ? listMembers(lacksEpoch).size() <= 1 || (!needsAllMembers && mayEnd.test(silent))
+                            : mayEnd.test(silent) || (isLate && needsAllMembers)) {
                         return CompletableFuture.completedFuture(false);
                     }
                     if (isLate) {
                         throw new ChangeFailedException(
                                 ChangeFailedException.Reason.OUTCOME_UNKNOWN,
-                                "epoch=" + epoch + " is decided, but has not reached enough of every range's replicas");
+                                "epoch=" + epoch + " is decided, but has not reached enough of every range's replicas: "
+                                        + listAddresses(listMembers(lacksEpoch)) + " have not stored it");
                     }
                     context.loop()
                             .requireSuccess(

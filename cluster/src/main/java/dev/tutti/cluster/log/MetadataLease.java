@@ -11,10 +11,11 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells whether this node may plan statements by its published schema and roles. A statement that changes them waits
  * only so long for a silent member, so the lease must end within that time unless the node can receive the
- * announcement and publish its epoch. Renewal is local and sends nothing. It stops in two cases:
+ * announcement and publish its epoch. Renewal is local and sends nothing. It stops in three cases:
  *
  * <ul>
  *   <li>The node knows a later schema or later roles than it can make durable, as with a full disk.
+ *   <li>The first peer that this process reached has a later epoch, which a full disk may have made the node forget.
  *   <li>The lease has expired, as after a pause. The node then first fetches from a majority of the acceptors. If they
  *       stay unreachable it carries on, and replicas fence its requests; see journal/stale-metadata.md.
  * </ul>
@@ -42,6 +43,9 @@ public final class MetadataLease {
 
     private boolean isRefusing;
 
+    /** The epoch of the first peer that this process reached, or 0. */
+    private long firstPeerEpoch;
+
     /** The lease starts valid, since a starting node exchanges epochs with its neighbours before it serves. */
     public MetadataLease(MemberContext context, EpochFetcher fetcher) {
         this.context = context;
@@ -66,6 +70,16 @@ public final class MetadataLease {
             context.loop().schedule(context.toNanos(MAX_WAIT_INTERVALS), () -> refuseIfWaiting(newRenewal));
         }
         return renewal;
+    }
+
+    /** Call it for each answer of a peer, before that answer can confirm the clock and so let the node coordinate. */
+    public void recordPeerEpoch(long epoch) {
+        if (firstPeerEpoch == 0) {
+            firstPeerEpoch = epoch;
+            if (epoch > context.getMetadata().getEpoch()) {
+                expiryNanos = context.getNowNanos() - context.toNanos(LEASE_INTERVALS);
+            }
+        }
     }
 
     /** Ends the lease after a pause that the monotonic clock does not show. */
@@ -108,7 +122,8 @@ public final class MetadataLease {
             return;
         }
         confirmation = null;
-        if (!context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
+        if (context.log().getHeadEpoch() < firstPeerEpoch
+                || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
             return;
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);

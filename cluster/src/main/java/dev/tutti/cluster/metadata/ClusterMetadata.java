@@ -188,10 +188,15 @@ public final class ClusterMetadata {
                 (getIdentity().id() + "/schema/" + snapshot.schema().modificationEpoch()).getBytes(UTF_8));
     }
 
-    /** Returns whether statements are compiled and authorized alike at both epochs. */
+    /** Returns whether statements are compiled, authorized and delayed alike at both epochs. */
     public boolean hasSameSchemaAndRoles(ClusterMetadata other) {
         return snapshot.schema().modificationEpoch() == other.snapshot.schema().modificationEpoch()
+                && getIntents().equals(other.getIntents())
                 && getRoles().equals(other.getRoles());
+    }
+
+    public List<ChangeIntent> getIntents() {
+        return snapshot.schema().intents();
     }
 
     public List<Role> getRoles() {

@@ -14,7 +14,11 @@ import java.util.stream.Stream;
 public record PendingChange(List<String> path, long epoch, List<List<Integer>> replicaGroups) {
     /** Returns whether otherPath names the changed object or a part of it. */
     public boolean coversPath(List<String> otherPath) {
-        return getCommonLength(otherPath) == path.size();
+        return isPrefix(path, otherPath);
+    }
+
+    static boolean isPrefix(List<String> prefix, List<String> otherPath) {
+        return prefix.size() <= otherPath.size() && prefix.equals(otherPath.subList(0, prefix.size()));
     }
 
     /** Returns a change that holds back every statement that this one or other does, for at least as long. */

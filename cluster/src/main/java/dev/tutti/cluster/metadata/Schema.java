@@ -8,7 +8,7 @@ import java.util.Objects;
  * The keyspaces and tables, each ascending by id, and the user-defined types.
  *
  * @param modificationEpoch the epoch of the last schema statement
- * @param pendingChanges those of roles too; empty below protocol version 4, like recentTruncations
+ * @param pendingChanges those of roles too; empty below protocol version 4, like recentTruncations and intents
  */
 public record Schema(
         List<KeyspaceMetadata> keyspaces,
@@ -18,8 +18,9 @@ public record Schema(
         int nextTableId,
         long modificationEpoch,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PendingChange> pendingChanges,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Truncation> recentTruncations) {
-    /** The first protocol version at which pendingChanges and recentTruncations are recorded. */
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Truncation> recentTruncations,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChangeIntent> intents) {
+    /** The first protocol version at which pendingChanges, recentTruncations and intents are recorded. */
     public static final int PENDING_CHANGES_VERSION = 4;
 
     public Schema {
@@ -27,5 +28,6 @@ public record Schema(
         types = Objects.requireNonNullElse(types, List.of());
         pendingChanges = Objects.requireNonNullElse(pendingChanges, List.of());
         recentTruncations = Objects.requireNonNullElse(recentTruncations, List.of());
+        intents = Objects.requireNonNullElse(intents, List.of());
     }
 }

@@ -3,8 +3,9 @@ package dev.tutti.cluster.metadata;
 import java.util.UUID;
 
 /**
- * A recent TRUNCATE, by which a driver's repeat of the same request is recognized.
+ * A recent TRUNCATE or DROP, by which a driver's repeat of the same request is recognized.
  *
+ * @param tableUuid for a DROP, a hash of the dropped names
  * @param clientTimestamp the request's default timestamp, which a repeat keeps
  * @param wallMicros when it was decided
  */

@@ -2,6 +2,7 @@ package dev.tutti.cluster.paxos;
 
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.IntentChange;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
@@ -90,7 +91,8 @@ final class ProposalQueue {
             return offeredEntry;
         }
         // A table's creation time and timestamp floor come from this node's clock.
-        Predicate<Proposal> isReady = proposal -> isClockTrusted || !(proposal.change instanceof SchemaChange);
+        Predicate<Proposal> isReady = proposal -> isClockTrusted
+                || !(proposal.change instanceof SchemaChange || proposal.change instanceof IntentChange.BeginIntent);
         offered.addAll(waiting.stream().filter(isReady).toList());
         waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();

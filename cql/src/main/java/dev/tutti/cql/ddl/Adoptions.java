@@ -7,6 +7,7 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.TypeChange;
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
@@ -56,11 +57,42 @@ final class Adoptions {
                                 ? ". cql.allow_changes_with_silent_nodes=true permits it, but a node that is only cut"
                                         + " off then acknowledges writes below QUORUM that are lost"
                                 : "");
-                throw Failures.toReadError(
-                        request, new RequestFailure.Unavailable(memberCount, memberCount - silent.size(), message));
+                var failure = new RequestFailure.Unavailable(memberCount, memberCount - silent.size(), message);
+                refuseChange(request, change, Failures.toReadError(request, failure));
+            } else {
+                continuation.run();
             }
-            continuation.run();
         });
+    }
+
+    /**
+     * Answers with refusal, unless the request may be a driver's repeat of one that has voided writes or still can. The
+     * application sees only the last answer, which must then leave the outcome unknown.
+     */
+    static void refuseChange(Request request, MetadataChange change, CqlException refusal) {
+        ChangeScope scope = ChangeScope.of(change);
+        if (!scope.mayVoid() || change instanceof RoleChange) {
+            request.fail(refusal);
+            return;
+        }
+        ClusterService cluster = request.getShard().getCluster();
+        List<ChangeIntent> intents = cluster.getMetadata().getIntents().stream()
+                .filter(intent -> intent.coversAnyPath(scope.paths()))
+                .toList();
+        request.continueAfter(cluster.waitUntilIntentsEnd(intents), haveEnded -> {
+            if (haveEnded && scope.findRecordedChanges(cluster.getMetadata()).isEmpty()) {
+                throw refusal;
+            }
+            throw createTimeout(
+                    request,
+                    "an earlier attempt or statement " + (haveEnded ? "has changed" : "may still change")
+                            + " the same object, and this attempt was refused (" + refusal.getMessage() + ")");
+        });
+    }
+
+    /** Returns whether a schema change that voids writes needs the answer of every member. */
+    static boolean requiresAllMembers(Request request) {
+        return isAtAll(request) || !allowsSilentNodes(request);
     }
 
     private static boolean isAtAll(Request request) {
@@ -109,7 +141,7 @@ final class Adoptions {
             Runnable continuation) {
         ClusterService cluster = request.getShard().getCluster();
         var adoption = (needsAllMembers
-                        ? cluster.waitUntilMembersAdopt(replicaGroups, epoch)
+                        ? cluster.waitUntilMembersAdopt(epoch)
                         : cluster.waitUntilQuorumsAdopt(replicaGroups, epoch))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(createTimeout(
                         request, String.valueOf(Futures.unwrap(failure).getMessage()))));

@@ -10,6 +10,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,12 @@ final class Proposals {
             MetadataChange change,
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
-        Adoptions.checkMembers(request, change, () -> submitChange(request, change, ignoredReason, onDecided));
+        long timestamp = request.getOptions().timestampMicros();
+        MetadataChange identified =
+                change instanceof SchemaChange schemaChange && timestamp != QueryOptions.NO_TIMESTAMP
+                        ? schemaChange.withClientTimestamp(timestamp)
+                        : change;
+        Adoptions.checkMembers(request, identified, () -> submitChange(request, identified, ignoredReason, onDecided));
     }
 
     private static void submitChange(
@@ -39,11 +45,13 @@ final class Proposals {
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
         ClusterService cluster = request.getShard().getCluster();
-        CompletableFuture<Runnable> nextStep = cluster.propose(change, createRoleCheck(request))
-                .handle((decided, failure) -> failure == null
-                        ? () -> Adoptions.waitUntilInForce(
-                                request, change, decided, true, () -> onDecided.accept(decided))
-                        : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
+        CompletableFuture<ClusterMetadata> proposal = change instanceof SchemaChange schemaChange
+                ? cluster.proposeWithIntent(
+                        schemaChange, createRoleCheck(request), Adoptions.requiresAllMembers(request))
+                : cluster.propose(change, createRoleCheck(request));
+        CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
+                ? () -> Adoptions.waitUntilInForce(request, change, decided, true, () -> onDecided.accept(decided))
+                : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
         request.continueAfter(nextStep, Runnable::run);
     }
 
@@ -52,7 +60,9 @@ final class Proposals {
             Request request, MetadataChange change, @Nullable Reason ignoredReason, Throwable failure) {
         if (!(failure instanceof ChangeFailedException rejection)) {
             request.fail(failure);
-        } else if (rejection.getReason() == Reason.UNAVAILABLE || rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
+        } else if (rejection.getReason() == Reason.UNAVAILABLE) {
+            Adoptions.refuseChange(request, change, toError(request, change, rejection));
+        } else if (rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
             request.fail(toError(request, change, rejection));
         } else {
             Adoptions.waitUntilInForce(

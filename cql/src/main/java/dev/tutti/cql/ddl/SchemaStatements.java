@@ -27,7 +27,6 @@ import dev.tutti.cql.parser.CqlParser.TruncateContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.SchemaEvent;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TableDefinition;
@@ -174,11 +173,7 @@ public final class SchemaStatements {
         compilation.checkModifiable(table.getKeyspaceName());
         return request -> {
             request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
-            long timestamp = request.getOptions().timestampMicros();
-            var change = new SchemaChange.TruncateTable(
-                    table.getKeyspaceName(),
-                    table.getName(),
-                    timestamp == QueryOptions.NO_TIMESTAMP ? null : timestamp);
+            var change = new SchemaChange.TruncateTable(table.getKeyspaceName(), table.getName());
             Proposals.propose(request, change, null, _ -> request.completeWithVoid());
         };
     }

@@ -2,6 +2,7 @@ package dev.tutti.cql.execution;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
@@ -34,6 +35,17 @@ public final class Request {
     private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
     private static final int MAX_PLAN_COUNT = 8;
 
+    /** Ends the planning of a write, of which nothing has been sent, until intents have ended. */
+    @SuppressWarnings("serial")
+    private static final class IntentConflict extends RuntimeException {
+        private final List<ChangeIntent> intents;
+
+        IntentConflict(List<ChangeIntent> intents) {
+            super(null, null, false, false);
+            this.intents = intents;
+        }
+    }
+
     private final Session session;
     private final Shard shard;
     private final int streamId;
@@ -55,6 +67,9 @@ public final class Request {
     private @Nullable Consumer<Request> planner;
     private @Nullable PlanFence fence;
     private int planCount;
+
+    /** The epoch of the first plan. A change whose intent is later is concurrent with the request, and may void it. */
+    private long firstPlanEpoch = Long.MAX_VALUE;
 
     /** Whether this plan or an earlier one has sent a write, which readers may have seen before its table was dropped. */
     private boolean mayHaveWritten;
@@ -143,6 +158,7 @@ public final class Request {
                     ErrorCode.OVERLOADED, "The schema changed " + MAX_PLAN_COUNT + " times during the statement");
         }
         fence = new PlanFence(shard.getCluster().getMetadata());
+        firstPlanEpoch = Math.min(firstPlanEpoch, fence.getPlannedMetadata().getEpoch());
         currentPlanner.accept(this);
     }
 
@@ -157,7 +173,35 @@ public final class Request {
         if (session.getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
+        if (!getPlannedMetadata().getIntents().isEmpty()) {
+            requireNoIntent(access);
+        }
         requireNonNull(fence).add(access);
+    }
+
+    private void requireNoIntent(TableAccess access) {
+        List<ChangeIntent> intents = getPlannedMetadata().getIntents().stream()
+                .filter(intent -> intent.epoch() <= firstPlanEpoch && access.isVoidedBy(intent))
+                .toList();
+        if (!intents.isEmpty()) {
+            throw new IntentConflict(intents);
+        }
+    }
+
+    private void planAgainAfter(List<ChangeIntent> intents) {
+        continueAfter(shard.getCluster().waitUntilIntentsEnd(intents), haveEnded -> {
+            if (!haveEnded) {
+                throw Failures.toReadError(
+                        this,
+                        new RequestFailure.Unavailable(
+                                1,
+                                0,
+                                "nothing was written: this node does not know the outcome of a TRUNCATE or DROP that"
+                                        + " would delete the write; it needs a majority of the metadata acceptors"));
+            }
+            planCount--;
+            planAgain();
+        });
     }
 
     private Verdict evaluateFence() {
@@ -168,6 +212,7 @@ public final class Request {
     private void planAgain() {
         var successor = new Request(session, streamId, startNanos);
         successor.planCount = planCount;
+        successor.firstPlanEpoch = firstPlanEpoch;
         successor.mayHaveWritten = mayHaveWritten;
         successor.options = options;
         successor.warnings = warnings;
@@ -305,6 +350,10 @@ public final class Request {
 
     /** Responds with the error that failure denotes, unless the request has been answered already. */
     public void fail(Throwable failure) {
+        if (failure instanceof IntentConflict conflict) {
+            planAgainAfter(conflict.intents);
+            return;
+        }
         if (failure instanceof ResultMemory.Shortage) {
             if (!isCompleted) {
                 planCount--;

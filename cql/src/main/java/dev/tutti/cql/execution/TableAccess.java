@@ -1,5 +1,7 @@
 package dev.tutti.cql.execution;
 
+import dev.tutti.cluster.change.ChangeScope;
+import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Role.Right;
@@ -50,6 +52,17 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
                         .filter(column -> column.kind().isPrimaryKey() || writtenColumnIds.contains(column.id()))
                         .map(ColumnMetadata::type)
                         .toList());
+    }
+
+    /** Returns whether the change that intent announces would void what this access writes. */
+    boolean isVoidedBy(ChangeIntent intent) {
+        return right == Right.WRITE
+                && intent.coversAnyPath(ChangeScope.createWritePaths(
+                        table.getKeyspaceName(),
+                        table.getName(),
+                        table.getMetadata().columns().stream()
+                                .filter(column -> writtenColumnIds.contains(column.id()))
+                                .map(ColumnMetadata::name)));
     }
 
     /** Returns whether the access has left nothing behind: it is a read, or its table was truncated or dropped. */

@@ -6,7 +6,6 @@ import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.EventLoop;
@@ -28,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A node's side of a restore. It keeps no state, so any request can be repeated, on any node. Thread-safe.
@@ -78,12 +76,7 @@ public final class RestoreService {
         if (drops.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        List<List<Integer>> replicaGroups = Stream.concat(
-                        drops.stream().map(PendingChange::replicaGroups),
-                        metadata.getKeyspaces().stream().map(KeyspaceMetadata::listReplicaGroups))
-                .flatMap(List::stream)
-                .toList();
-        return cluster.waitUntilMembersAdopt(replicaGroups, metadata.getEpoch()).thenAccept(silent -> {
+        return cluster.waitUntilMembersAdopt(metadata.getEpoch()).thenAccept(silent -> {
             if (!silent.isEmpty()) {
                 throw new SnapshotException("the nodes " + silent + " have not confirmed the drop of "
                         + String.join(" ", drops.getFirst().path())

@@ -135,29 +135,6 @@ class KnownIssuesTest {
                 .isLessThan(timeout.plus(timeout.dividedBy(4)));
     }
 
-    @Test
-    @ExpectedFailure("value written after the TRUNCATE")
-    void keepsWriteThatFollowsTruncateWhoseCoordinatorDied() {
-        var scenario = new Scenario(1, 3, 3);
-        SimulatedNode coordinator = scenario.getNode(0);
-        CqlClient client = connectClient(scenario, 1);
-        executeStatement(scenario, client, CREATE_TABLE);
-        scenario.simulation.runFor(SETTLE_TIME);
-        long initialEpoch = coordinator.getMetadata().getEpoch();
-        var response = connectClient(scenario, 0).execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
-        scenario.simulation.runUntil(() -> coordinator.getMetadata().getEpoch() > initialEpoch);
-        coordinator.getMachine().killProcess();
-        assertThat(scenario.simulation.await(response).isSuccess()).isFalse();
-
-        executeStatement(scenario, client, INSERT_FIRST);
-        coordinator.start();
-        scenario.simulation.runFor(SETTLE_TIME);
-
-        assertThat(executeStatement(scenario, client, SELECT))
-                .as("value written after the TRUNCATE")
-                .containsExactly(1);
-    }
-
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
         scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(offsetMicros));
         scenario.simulation.runFor(SETTLE_TIME);

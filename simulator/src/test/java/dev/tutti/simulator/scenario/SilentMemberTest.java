@@ -120,8 +120,11 @@ class SilentMemberTest {
         second.start();
         scenario.simulation.runUntil(second::isServing);
 
-        assertThat(execute(first, change).error()).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(execute(second, laterStatement).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        // A driver may have repeated a drop or alteration, so its refusal must not claim that nothing changed.
+        boolean isCreation = laterStatement.startsWith("CREATE") || laterStatement.endsWith("ADD value int");
+        assertThat(execute(first, change).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        assertThat(execute(second, laterStatement).error())
+                .isEqualTo(isCreation ? ErrorCode.UNAVAILABLE : ErrorCode.WRITE_TIMEOUT);
         requireSuccess(second, CREATE_KEYSPACE.formatted(3).replace("shop", "other"));
 
         healNetwork();
@@ -280,10 +283,11 @@ class SilentMemberTest {
                 frontEnds.connect(node, 0, FrontEnds.ADMINISTRATOR).execute(QUORUM, "TRUNCATE shop.pairs", timestamp));
     }
 
-    /** Cuts the member off between its answer to the check and the decision. */
+    /** Cuts the member off between its answer to the intent and the decision. */
     private void decideWithoutSilentMember(String change) {
         scenario.simulation.getNetwork().setDropFilter(message -> {
-            if (message.getRpcMethod().equals("paxos.vote")) {
+            if (message.getRpcMethod().equals("paxos.vote")
+                    && !first.getMetadata().getIntents().isEmpty()) {
                 scenario.isolateNode(silent);
             }
             return false;

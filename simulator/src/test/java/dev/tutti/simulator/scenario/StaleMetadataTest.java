@@ -128,7 +128,9 @@ class StaleMetadataTest {
     @Test
     void changeAtAllFailsIfANodeIsCutOffOnceItHasAnswered() {
         scenario.simulation.getNetwork().setDropFilter(message -> {
-            if (message.getRpcMethod().equals("paxos.vote")) {
+            if (message.getRpcMethod().equals("paxos.vote")
+                    && scenario.cluster.getNodes().stream()
+                            .noneMatch(node -> node.getMetadata().getIntents().isEmpty())) {
                 isolateStaleNode();
             }
             return false;

@@ -1,0 +1,208 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.change.ChangeScope;
+import dev.tutti.cluster.change.IntentChange;
+import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.log.AdoptionWaiter;
+import dev.tutti.cluster.log.EpochBroadcaster;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ChangeIntent;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Decides a change that voids writes in two epochs: its {@link ChangeIntent}, and once the members have that, the change
+ * with the intent's end. Acceptors end an intent whose owner has failed. That proposal either completes the owner's
+ * accepted entry or takes its epoch, so the change cannot take effect afterwards. Confined to the control loop.
+ */
+public final class IntentCoordinator {
+    private static final double OWNER_CHECK_INTERVALS = 0.25;
+    private static final double OWNER_TIMEOUT_INTERVALS = 2;
+
+    /** Exceeds the time in which the acceptors end the intent of a silent owner. */
+    private static final double MAX_WAIT_INTERVALS = 3;
+
+    record OwnerRequest(UUID clusterId, long intentId) implements MemberContext.Request {}
+
+    record OwnerResponse(boolean isActive) {}
+
+    private record Waiter(List<ChangeIntent> intents, CompletableFuture<Boolean> result) {}
+
+    private static final RpcMethod<OwnerRequest, OwnerResponse> CHECK_OWNER =
+            new RpcMethod<>("intent.checkOwner", OwnerRequest.class, OwnerResponse.class);
+
+    private final MemberContext context;
+    private final Proposer proposer;
+    private final EpochBroadcaster broadcaster;
+    private final AdoptionWaiter adoptions;
+    private final Set<Long> ownedIds = new HashSet<>();
+    private final Set<Long> monitoredIds = new HashSet<>();
+    private final Set<Waiter> waiters = new LinkedHashSet<>();
+
+    public IntentCoordinator(
+            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, AdoptionWaiter adoptions) {
+        this.context = context;
+        this.proposer = proposer;
+        this.broadcaster = broadcaster;
+        this.adoptions = adoptions;
+    }
+
+    public void start() {
+        context.register(
+                CHECK_OWNER,
+                (_, request) ->
+                        CompletableFuture.completedFuture(new OwnerResponse(ownedIds.contains(request.intentId()))));
+        context.log().addListener(_ -> {
+            completeWaiters();
+            monitorIntents();
+        });
+        monitorIntents();
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#proposeWithIntent}. */
+    public CompletableFuture<ClusterMetadata> proposeChange(
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+        if (MetadataEditor.needsIntent(context.getMetadata(), change)) {
+            return proposeInTwoEpochs(change, precondition, requiresAllMembers);
+        }
+        var intentRequired = new ChangeFailedException(Reason.UNAVAILABLE, "the change needs an intent");
+        return proposer.propose(change, precondition.andThen(latest -> {
+                    if (MetadataEditor.needsIntent(latest, change)) {
+                        throw intentRequired;
+                    }
+                }))
+                .exceptionallyCompose(failure -> intentRequired.equals(Futures.unwrap(failure))
+                        ? proposeInTwoEpochs(change, precondition, requiresAllMembers)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private CompletableFuture<ClusterMetadata> proposeInTwoEpochs(
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+        long intentId = context.loop().getRandom().nextLong();
+        ownedIds.add(intentId);
+        var begin = new IntentChange.BeginIntent(
+                intentId, context.localNodeId(), ChangeScope.of(change).paths());
+        return proposer.propose(begin, precondition)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toDefiniteFailure(failure)))
+                .thenCompose(metadata -> waitForMembers(metadata.getEpoch(), requiresAllMembers))
+                .thenCompose(silentAddresses -> {
+                    CompletableFuture<ClusterMetadata> result = silentAddresses.isEmpty()
+                            ? proposer.propose(change, precondition.andThen(latest -> requireIntent(latest, intentId)))
+                            : CompletableFuture.failedFuture(createRefusal(silentAddresses + " stopped answering"));
+                    // Queued in the same task, so it shares the change's entry. The acceptors repeat it if it fails.
+                    var _ = proposer.propose(new IntentChange.EndIntent(intentId));
+                    return result;
+                })
+                .whenComplete((_, _) -> ownedIds.remove(intentId));
+    }
+
+    private CompletableFuture<List<String>> waitForMembers(long epoch, boolean requiresAllMembers) {
+        return requiresAllMembers
+                ? adoptions.findSilentMembers(epoch)
+                : broadcaster.waitForMembers(epoch).thenApply(_ -> List.of());
+    }
+
+    /** An intent that is decided after its owner's timeout changes nothing. */
+    private static Throwable toDefiniteFailure(Throwable failure) {
+        return Futures.unwrap(failure) instanceof ChangeFailedException rejection
+                        && rejection.getReason() == Reason.OUTCOME_UNKNOWN
+                ? createRefusal("no majority of the metadata acceptors confirmed its intent")
+                : failure;
+    }
+
+    private static void requireIntent(ClusterMetadata latest, long intentId) {
+        if (latest.getIntents().stream().noneMatch(intent -> intent.id() == intentId)) {
+            throw createRefusal("a metadata acceptor cancelled it because this node did not answer");
+        }
+    }
+
+    private static ChangeFailedException createRefusal(String cause) {
+        return new ChangeFailedException(Reason.UNAVAILABLE, "the change was not applied: " + cause);
+    }
+
+    private void monitorIntents() {
+        for (ChangeIntent intent : context.getMetadata().getIntents()) {
+            if (isResponsibleFor(intent) && monitoredIds.add(intent.id())) {
+                context.loop()
+                        .requireSuccess(context.loop()
+                                .delay(context.toNanos(OWNER_CHECK_INTERVALS))
+                                .thenCompose(_ -> endIfAbandoned(intent))
+                                .thenRun(() -> {
+                                    monitoredIds.remove(intent.id());
+                                    monitorIntents();
+                                }));
+            }
+        }
+    }
+
+    private boolean isResponsibleFor(ChangeIntent intent) {
+        ClusterMetadata metadata = context.getMetadata();
+        return metadata.getIntents().contains(intent)
+                && metadata.getAcceptorIds().contains(context.localNodeId());
+    }
+
+    /** Never fails. */
+    private CompletableFuture<Boolean> endIfAbandoned(ChangeIntent intent) {
+        if (!isResponsibleFor(intent)) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return checkOwner(intent)
+                .thenCompose(isActive -> isActive || !isResponsibleFor(intent)
+                        ? CompletableFuture.completedFuture(false)
+                        : proposer.propose(new IntentChange.EndIntent(intent.id()))
+                                .handle((_, failure) -> failure == null));
+    }
+
+    private CompletableFuture<Boolean> checkOwner(ChangeIntent intent) {
+        ClusterMetadata metadata = context.getMetadata();
+        if (metadata.getNode(intent.ownerId()) == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return context.rpc()
+                .call(
+                        context.getControlEndpoint(metadata, intent.ownerId()),
+                        CHECK_OWNER,
+                        new OwnerRequest(context.getClusterId(), intent.id()),
+                        context.toNanos(OWNER_TIMEOUT_INTERVALS))
+                .handle((response, failure) -> failure == null && response.isActive());
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#waitUntilIntentsEnd}. */
+    public CompletableFuture<Boolean> waitUntilEnded(List<ChangeIntent> intents) {
+        if (haveEnded(intents)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        var waiter = new Waiter(intents, new CompletableFuture<>());
+        waiters.add(waiter);
+        var timeout = context.loop()
+                .schedule(
+                        context.toNanos(MAX_WAIT_INTERVALS),
+                        () -> waiter.result().complete(false));
+        return waiter.result().whenComplete((_, _) -> {
+            timeout.cancel();
+            waiters.remove(waiter);
+        });
+    }
+
+    private void completeWaiters() {
+        waiters.stream()
+                .filter(waiter -> haveEnded(waiter.intents()))
+                .toList()
+                .forEach(waiter -> waiter.result().complete(true));
+    }
+
+    private boolean haveEnded(List<ChangeIntent> intents) {
+        return intents.stream().noneMatch(context.getMetadata().getIntents()::contains);
+    }
+}
