@@ -106,6 +106,7 @@ class SnapshotTest {
             cluster.runCql("""
                     CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE KEYSPACE billing WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE ROLE accountant WITH PASSWORD = 'correct horse' AND LOGIN = true;
                     CREATE TABLE test.pairs (key int PRIMARY KEY, value text);
                     CREATE TABLE billing.cards (id int PRIMARY KEY, number text);
                     INSERT INTO test.pairs (key, value) VALUES (1, 'first');
@@ -119,12 +120,21 @@ class SnapshotTest {
             Files.delete(listFiles(snapshot).getFirst());
             cluster.runCommand(1, "snapshot", location).assertFailure("with --keyspace=test");
             cluster.runCommand(1, "snapshot", location, "--keyspace=billing").assertFailure("with --keyspace=test");
+            cluster.runCommand(1, "snapshot", location, "--keyspace=test", "--roles")
+                    .assertFailure("without --roles");
             cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("is unusable", "Saved");
 
             for (Path file : listFiles(snapshot)) {
                 assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(secret);
             }
+            assertThat(snapshot.resolve("manifest.json")).content().doesNotContain("accountant");
+            Path withRoles = directory.resolve("roles");
+            cluster.runCommand(1, "snapshot", "--directory=" + withRoles, "--keyspace=test", "--roles")
+                    .assertSuccess();
+            assertThat(withRoles.resolve("manifest.json")).content().contains("accountant");
+
             cluster.runCql("DROP KEYSPACE test").assertSuccess();
+            cluster.runCommand(1, "restore", location, "--roles").assertFailure("has no roles");
             cluster.runCommand(1, "restore", location).assertSuccess("303 rows");
             assertThat(cluster.runCql(QUERY)).isEqualTo(expected);
         }

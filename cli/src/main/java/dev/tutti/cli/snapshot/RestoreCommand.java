@@ -14,6 +14,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
@@ -72,13 +73,15 @@ public final class RestoreCommand extends TransferCommand {
             throw new CommandException(
                     directory + " is not a complete snapshot: " + file.getFileName() + " is missing");
         }
-        List<String> addresses = listServingNodes(client);
-        Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
-        Catalog selected = selectKeyspaces(snapshot.catalog());
-        var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
         try (var nodes = new NodeClients(this::createClient)) {
-            RestoreProgress progress =
-                    nodes.call(getHost(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
+            ClusterStatus status = client.call(AdminEndpoint.STATUS);
+            Coordinators coordinators = Coordinators.find(nodes, status);
+            List<String> addresses = listServingNodes(status, coordinators);
+            Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
+            Catalog selected = selectKeyspaces(snapshot.catalog());
+            var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
+            RestoreProgress progress = nodes.call(
+                    coordinators.addresses().getFirst(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
             progress.warnings().forEach(warning -> output.printf("%s.%n", warning));
             output.flush();
             Map<String, Integer> restoredRangeCounts = progress.restoredRangeCounts();
@@ -103,12 +106,13 @@ public final class RestoreCommand extends TransferCommand {
         }
     }
 
-    private List<String> listServingNodes(AdminClient client) {
-        List<String> addresses = client.call(AdminEndpoint.STATUS).nodes().stream()
+    private static List<String> listServingNodes(ClusterStatus status, Coordinators coordinators) {
+        List<String> addresses = status.nodes().stream()
                 .filter(Statuses::isHealthy)
                 .map(MemberStatus::address)
+                .filter(coordinators.addresses()::contains)
                 .toList();
-        return addresses.isEmpty() ? List.of(getHost()) : addresses;
+        return addresses.isEmpty() ? coordinators.addresses().subList(0, 1) : addresses;
     }
 
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {
@@ -129,6 +133,12 @@ public final class RestoreCommand extends TransferCommand {
         if (!manifest.listMissingRanges().isEmpty()) {
             throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
                     + manifest.listMissingRanges().getFirst().keyspace());
+        }
+        if (restoresRoles
+                && !manifest.keyspaceNames().isEmpty()
+                && manifest.source().catalog().roles().isEmpty()) {
+            throw new CommandException(directory + " was taken with --keyspace and has no roles; omit --roles."
+                    + " To save roles, give --roles to tutti snapshot");
         }
         return new Snapshot(
                 manifest.id(),

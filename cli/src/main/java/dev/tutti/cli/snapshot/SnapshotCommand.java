@@ -3,6 +3,7 @@ package dev.tutti.cli.snapshot;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
@@ -34,13 +35,20 @@ public final class SnapshotCommand extends TransferCommand {
     @Nullable
     Path base;
 
+    @Option(names = "--roles", description = "With --keyspace, also save all roles, with their password hashes.")
+    boolean savesRoles;
+
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         SnapshotDirectory target = getDirectory();
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
+            Coordinators coordinators = Coordinators.find(nodes, client.call(AdminEndpoint.STATUS));
             Source source = nodes.call(
-                    getHost(), AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty(), SnapshotRun.CALL_TIMEOUT);
+                    coordinators.addresses().getFirst(),
+                    AdminEndpoint.SNAPSHOT_SOURCE,
+                    new AdminEndpoint.Empty(),
+                    SnapshotRun.CALL_TIMEOUT);
             Optional<BaseSnapshot> baseSnapshot = findBase(target, source);
             try (var _ = DirectoryLock.acquireLock(target)) {
                 Manifest manifest = Files.exists(target.getIncompleteManifest())
@@ -48,7 +56,7 @@ public final class SnapshotCommand extends TransferCommand {
                         : startSnapshot(target, source, startTime);
                 Files.createDirectories(target.getFileDirectory());
                 Files.createDirectories(target.getPartDirectory());
-                var run = new SnapshotRun(getHost(), nodes, target, baseSnapshot.orElse(null), manifest, output);
+                var run = new SnapshotRun(coordinators, nodes, target, baseSnapshot.orElse(null), manifest, output);
                 Manifest complete = run.execute();
                 output.printf(
                         "Saved %s to %s: %s, of which %s were copied%s.%n",
@@ -69,6 +77,15 @@ public final class SnapshotCommand extends TransferCommand {
         return keyspaceNames.stream().distinct().sorted().toList();
     }
 
+    private Catalog selectCatalog(Source source) {
+        Catalog selected = selectKeyspaces(source.catalog());
+        return includesRoles() ? selected : new Catalog(selected.tables(), selected.keyspaces(), List.of());
+    }
+
+    private boolean includesRoles() {
+        return savesRoles || keyspaceNames.isEmpty();
+    }
+
     private Optional<BaseSnapshot> findBase(SnapshotDirectory target, Source source) throws IOException {
         if (base == null) {
             return BaseSnapshot.findLatest(target, source.clusterId());
@@ -84,7 +101,7 @@ public final class SnapshotCommand extends TransferCommand {
                 UUID.randomUUID().toString(),
                 startTime.toString(),
                 listRequestedKeyspaces(),
-                new Source(source.clusterId(), source.rangeCount(), selectKeyspaces(source.catalog())),
+                new Source(source.clusterId(), source.rangeCount(), selectCatalog(source)),
                 List.of());
         manifest.writeDurably(target.getIncompleteManifest());
         return manifest;
@@ -104,6 +121,14 @@ public final class SnapshotCommand extends TransferCommand {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot that was started "
                     + (savedNames.isEmpty() ? "without --keyspace" : "with --keyspace=" + String.join(",", savedNames))
                     + "; repeat that command, or start again in a new directory");
+        }
+        boolean hasRoles = !manifest.source().catalog().roles().isEmpty();
+        if (!savedNames.isEmpty()
+                && hasRoles != savesRoles
+                && (hasRoles || !source.catalog().roles().isEmpty())) {
+            throw new CommandException("--directory=" + directory + " has an incomplete snapshot that was started "
+                    + (hasRoles ? "with" : "without")
+                    + " --roles; repeat that command, or start again in a new directory");
         }
         output.printf("Continuing the snapshot of %s.%n", manifest.startTime());
         return manifest;

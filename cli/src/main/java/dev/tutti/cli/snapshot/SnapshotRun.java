@@ -7,9 +7,11 @@ import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Assignment;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.ConfirmedEpoch;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyRequest;
+import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Plan;
 import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
@@ -52,7 +54,8 @@ final class SnapshotRun {
     /** Is for a capture that rewrites files, and is below the expiry of its links. */
     private static final Duration FILTERED_CAPTURE_TIMEOUT = Duration.ofMinutes(45);
 
-    private final String host;
+    private final Coordinators coordinators;
+    private final MixedRelease mixedRelease;
     private final NodeClients nodes;
     private final SnapshotDirectory directory;
     private final @Nullable BaseSnapshot base;
@@ -67,13 +70,14 @@ final class SnapshotRun {
     private Manifest manifest;
 
     SnapshotRun(
-            String host,
+            Coordinators coordinators,
             NodeClients nodes,
             SnapshotDirectory directory,
             @Nullable BaseSnapshot base,
             Manifest manifest,
             PrintWriter output) {
-        this.host = host;
+        this.coordinators = coordinators;
+        mixedRelease = new MixedRelease(nodes, directory);
         this.nodes = nodes;
         this.directory = directory;
         this.base = base;
@@ -96,9 +100,10 @@ final class SnapshotRun {
             }
         } while (!manifest.listMissingRanges().isEmpty());
         recordLatestSchema();
-        deleteOthers(
-                directory.getFileDirectory(), manifest.parts().stream().flatMap(part -> part.fileNames().stream()));
-        deleteOthers(directory.getPartDirectory(), manifest.parts().stream().map(Part::name));
+        deleteUnusedFiles();
+        if (!manifest.keyspaceNames().isEmpty()) {
+            excludeOtherTables();
+        }
         requireAllFiles();
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
         Manifest.syncDirectory(directory.root());
@@ -107,22 +112,16 @@ final class SnapshotRun {
 
     private void captureMissingRanges() throws IOException {
         long startNanos = System.nanoTime();
-        Plan plan = createPlan();
-        boolean excludesOtherTables = !manifest.keyspaceNames().isEmpty();
-        List<Part> captured = callAll(
-                plan.assignments(),
-                Assignment::address,
-                assignment -> nodes.call(
-                                assignment.address(),
-                                AdminEndpoint.CAPTURE_SNAPSHOT,
-                                new CaptureRequest(
-                                        directory.root().toString(),
-                                        plan.epoch(),
-                                        manifest.source().catalog().tables(),
-                                        assignment.ranges(),
-                                        excludesOtherTables),
-                                excludesOtherTables ? FILTERED_CAPTURE_TIMEOUT : CALL_TIMEOUT)
-                        .parts());
+        List<KeyspaceRanges> missingRanges = manifest.listMissingRanges();
+        Plan plan = createPlan(missingRanges);
+        List<Part> captured =
+                callAll(plan.assignments(), Assignment::address, assignment -> captureRanges(assignment, plan.epoch()));
+        if (coordinators.mayBeMixed()) {
+            // A plan fails if a column was dropped, which a capture by b18cc03 does not check.
+            var _ = createPlan(missingRanges.stream()
+                    .map(ranges -> new KeyspaceRanges(ranges.keyspace(), new byte[0]))
+                    .toList());
+        }
         recordParts(Stream.concat(manifest.parts().stream(), captured.stream()).toList());
         if (!captured.isEmpty()) {
             output.printf(
@@ -134,6 +133,37 @@ final class SnapshotRun {
                     Quantities.formatSeconds((System.nanoTime() - startNanos) / 1e9));
             output.flush();
         }
+    }
+
+    private List<Part> captureRanges(Assignment assignment, ConfirmedEpoch epoch) {
+        if (coordinators.mayBeMixed()) {
+            mixedRelease.waitForEpoch(assignment.address(), epoch.epoch());
+        }
+        boolean excludesOtherTables = !manifest.keyspaceNames().isEmpty();
+        var request = new CaptureRequest(
+                directory.root().toString(),
+                epoch,
+                manifest.source().catalog().tables(),
+                assignment.ranges(),
+                excludesOtherTables);
+        return nodes.call(
+                        assignment.address(),
+                        AdminEndpoint.CAPTURE_SNAPSHOT,
+                        request,
+                        excludesOtherTables ? FILTERED_CAPTURE_TIMEOUT : CALL_TIMEOUT)
+                .parts();
+    }
+
+    /** Changes only parts that b18cc03 captured, perhaps for an earlier command. */
+    private void excludeOtherTables() throws IOException {
+        requireAllFiles();
+        var parts = new ArrayList<Part>();
+        for (Part part : manifest.parts()) {
+            parts.add(mixedRelease.excludeOtherTables(
+                    part, manifest.source().catalog().tables()));
+        }
+        recordParts(parts);
+        deleteUnusedFiles();
     }
 
     /** The parts may have fields that were added, and lack tombstones that were purged, after the snapshot began. */
@@ -160,10 +190,10 @@ final class SnapshotRun {
         }
     }
 
-    private Plan createPlan() {
+    private Plan createPlan(List<KeyspaceRanges> ranges) {
         var request = new PlanRequest(
                 manifest.source().catalog().tables(),
-                manifest.listMissingRanges(),
+                ranges,
                 failureCountsByAddress.entrySet().stream()
                         .filter(entry -> entry.getValue() >= MAX_FAILURES_PER_NODE)
                         .map(Map.Entry::getKey)
@@ -171,14 +201,14 @@ final class SnapshotRun {
         return callAnyNode(AdminEndpoint.PLAN_SNAPSHOT, request);
     }
 
-    /** Asks the node of the command, or else one that has a part, since that node may be the one that failed. */
+    /** Asks a second coordinator too, since the first may be the node that failed. */
     private <Q extends Record, R> R callAnyNode(AdminEndpoint<Q, R> endpoint, Q request) {
         try {
-            return nodes.call(host, endpoint, request, CALL_TIMEOUT);
+            return nodes.call(coordinators.addresses().getFirst(), endpoint, request, CALL_TIMEOUT);
         } catch (AdminException e) {
-            String address = manifest.parts().stream()
-                    .map(Part::address)
-                    .filter(candidate -> !candidate.equals(host) && !failureCountsByAddress.containsKey(candidate))
+            String address = coordinators.addresses().stream()
+                    .skip(1)
+                    .filter(candidate -> !failureCountsByAddress.containsKey(candidate))
                     .findFirst()
                     .orElseThrow(() -> new CommandException(e.getMessage() + ". Repeat the command to continue", e));
             return nodes.call(address, endpoint, request, CALL_TIMEOUT);
@@ -188,7 +218,11 @@ final class SnapshotRun {
     private List<Part> copyPart(Part part, ProgressBar progress) {
         boolean isComplete = verifiedPartNames.contains(part.name());
         if (base != null && !isComplete) {
-            base.linkFiles(part.fileNames(), directory);
+            base.linkFiles(
+                    part.fileNames().stream()
+                            .filter(name -> !mixedRelease.wasUnusable(name))
+                            .toList(),
+                    directory);
         }
         boolean wasSaved = Files.exists(directory.getPart(part.name()));
         CopyPosition position = CopyPosition.START;
@@ -197,7 +231,7 @@ final class SnapshotRun {
         for (int failureCount = 0; !isComplete; ) {
             try {
                 var request = new CopyRequest(directory.root().toString(), part.name(), position);
-                CopyProgress step = nodes.call(address, AdminEndpoint.COPY_SNAPSHOT, request, CALL_TIMEOUT);
+                CopyProgress step = mixedRelease.copyStep(address, request);
                 position = step.position();
                 copiedBytes.addAndGet(step.copiedBytes());
                 partBytes += step.copiedBytes();
@@ -209,7 +243,7 @@ final class SnapshotRun {
                     throw e;
                 }
                 // A part that an earlier command saved needs only verification, which any node can do.
-                address = wasSaved ? host : address;
+                address = wasSaved ? coordinators.addresses().getFirst() : address;
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
@@ -250,6 +284,12 @@ final class SnapshotRun {
     }
 
     /** Deletes what dropped parts have left. */
+    private void deleteUnusedFiles() throws IOException {
+        deleteOthers(
+                directory.getFileDirectory(), manifest.parts().stream().flatMap(part -> part.fileNames().stream()));
+        deleteOthers(directory.getPartDirectory(), manifest.parts().stream().map(Part::name));
+    }
+
     private static void deleteOthers(Path parent, Stream<String> keptNames) throws IOException {
         Set<String> kept = keptNames.collect(Collectors.toSet());
         try (Stream<Path> entries = Files.list(parent)) {

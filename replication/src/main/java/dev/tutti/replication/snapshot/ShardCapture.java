@@ -11,7 +11,6 @@ import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
-import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
@@ -134,11 +133,10 @@ final class ShardCapture {
                         || shard.convergence().getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)) {
             throw new SnapshotException("ranges of keyspace " + selected.keyspace() + " moved or became unready");
         }
-        List<Table> keyspaceTables = request.tables().stream()
+        request.tables().stream()
                 .filter(table -> table.keyspace().equals(selected.keyspace()))
-                .toList();
-        keyspaceTables.forEach(table -> SnapshotPlanner.requireTable(metadata, table));
-        return new ScanRequest(keyspaceTables.stream().map(Table::id).toList(), ranges, ScanRequest.ALL_STAMPS, null);
+                .forEach(table -> SnapshotPlanner.requireTable(metadata, table));
+        return SavedParts.createScan(selected, request.tables());
     }
 
     private int getKeyspaceId(KeyspaceRanges ranges) {

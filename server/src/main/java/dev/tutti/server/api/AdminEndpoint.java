@@ -86,6 +86,9 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     /** Responds once the node has no clients. The process keeps running as a replica. */
     public static final AdminEndpoint<Empty, Empty> DRAIN = createCommand("drain", Empty.class);
 
+    /** Does nothing. Release b18cc03 lacks it, and has other messages for snapshots and restores. */
+    public static final AdminEndpoint<Empty, Empty> PROBE_SNAPSHOT = createQuery("snapshot/probe", Empty.class);
+
     public static final AdminEndpoint<Empty, Source> SNAPSHOT_SOURCE =
             new AdminEndpoint<>("/api/snapshot/source", true, Empty.class, Source.class);
     public static final AdminEndpoint<PlanRequest, Plan> PLAN_SNAPSHOT =

@@ -1,0 +1,92 @@
+package dev.tutti.replication.snapshot;
+
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.file.BlockVerifier;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.snapshot.SavedView;
+import dev.tutti.storage.snapshot.TableFilter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Does in a snapshot's directory what a node of release b18cc03 omits when it saves a part. Methods block; use it from
+ * one thread at a time.
+ */
+public record SavedParts(FileSystem fileSystem, SnapshotDirectory directory) {
+    private static final int VERIFIED_SPAN_BYTES = 4 << 20;
+
+    /** Reads all files of a part, and returns the names of those that are missing or damaged. */
+    public List<String> findUnusableFiles(String partName) throws IOException {
+        SavedView view = SavedView.read(fileSystem, directory.getPart(partName));
+        var unusableNames = new ArrayList<String>();
+        for (int index = 0; index < view.fileNames().size(); index++) {
+            String name = view.fileNames().get(index);
+            try {
+                verifyFile(view, index);
+            } catch (IOException | MalformedDataException _) {
+                unusableNames.add(name);
+            }
+        }
+        return unusableNames;
+    }
+
+    private void verifyFile(SavedView view, int index) throws IOException {
+        Path path = directory.getFileDirectory().resolve(view.fileNames().get(index));
+        SortedFile file = view.openFile(fileSystem, path, index);
+        try {
+            for (long offset = 0; offset < file.getSizeBytes(); offset += VERIFIED_SPAN_BYTES) {
+                BlockVerifier.verifySpan(
+                        file,
+                        offset,
+                        offset + VERIFIED_SPAN_BYTES,
+                        view.manifest().files().get(index).damagedBlocks());
+            }
+        } finally {
+            file.close();
+        }
+    }
+
+    /**
+     * Returns part if its files hold only tables, and otherwise saves one that does under another name. The directory must
+     * have no unfinished file of an earlier call.
+     *
+     * @param randomId makes the names of the new files unique
+     */
+    public Part excludeOtherTables(Part part, List<Table> tables, long randomId) throws IOException {
+        SavedView view = SavedView.read(fileSystem, directory.getPart(part.name()));
+        List<ScanRequest> scans =
+                part.ranges().stream().map(ranges -> createScan(ranges, tables)).toList();
+        try (var filter = new TableFilter(fileSystem, directory.getFileDirectory(), view, scans, randomId)) {
+            var _ = filter.openFiles();
+            if (filter.getView().fileNames().equals(view.fileNames())) {
+                return part;
+            }
+            boolean hasMore = true;
+            while (hasMore) {
+                hasMore = filter.rewriteSlice();
+            }
+            SavedView filtered = filter.getView();
+            String name = part.name() + "-filtered";
+            fileSystem.syncDirectory(directory.getFileDirectory());
+            filtered.write(fileSystem, directory.getPart(name));
+            return new Part(name, part.address(), part.ranges(), filtered.fileNames(), filtered.getSizeBytes());
+        }
+    }
+
+    /** Selects the ranges in those of tables that are in their keyspace. */
+    static ScanRequest createScan(KeyspaceRanges ranges, List<Table> tables) {
+        List<Integer> tableIds = tables.stream()
+                .filter(table -> table.keyspace().equals(ranges.keyspace()))
+                .map(Table::id)
+                .toList();
+        return new ScanRequest(tableIds, BitSet.valueOf(ranges.rangeBits()), ScanRequest.ALL_STAMPS, null);
+    }
+}
