@@ -27,8 +27,15 @@ public interface Authenticator {
      * Checks a password, in the same time whether or not the role exists.
      *
      * @param passwordHash the role's hash in cluster metadata, or null if no such role may log in
+     * @param clientAddress its checks wait behind those of addresses that have sent fewer wrong passwords; empty if
+     *     the client has logged in
      */
-    CompletableFuture<LoginResult> checkPassword(String roleName, String password, @Nullable String passwordHash);
+    CompletableFuture<LoginResult> checkPassword(
+            String roleName, String password, @Nullable String passwordHash, String clientAddress);
+
+    /** Returns the hash of the administrator's current password, or null if no login is required. */
+    @Nullable
+    String getAdministratorHash();
 
     /** Returns a salted hash to store in cluster metadata. */
     CompletableFuture<String> hashPassword(String password);

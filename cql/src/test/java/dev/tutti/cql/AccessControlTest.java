@@ -185,7 +185,7 @@ class AccessControlTest {
         administrator.run("ALTER ROLE app WITH LOGIN = false");
         assertThat(client.getError(statement)).startsWith("UNAUTHORIZED").contains("LOGIN = false");
 
-        administrator.run("ALTER ROLE app WITH LOGIN = true AND PASSWORD = 'changed'");
+        administrator.run("ALTER ROLE app WITH LOGIN = true AND PASSWORD = 'secret'");
         client.run(statement);
     }
 
@@ -249,5 +249,54 @@ class AccessControlTest {
                     .startsWith("INVALID")
                     .contains("no NUL");
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE ROLE other WITH PASSWORD 'hunter2'",
+                "CREATE ROLE other WITH PASSWORD = 'hunter2",
+                "CREATE ROLE other WITH PASSWORD = 'it's hunter2'",
+                "CREATE ROLE other WITH PASSWORD = hunter2",
+                "CREATE ROLE other WITH PASSWORD = \"hunter2",
+                "/* a */ alter role other with pasword 'hunter2'",
+                "CRAETE ROLE other WITH PASSWORD = 'hunter2",
+                "ALTER ROLE other WITH LOGIN = true PASSWORD = 'hunter2'"
+            })
+    void omitsPasswordFromSyntaxError(String statement) {
+        assertThat(administrator.getError(statement)).startsWith("SYNTAX_ERROR").doesNotContain("hunter2");
+    }
+
+    @Test
+    void closesOtherConnectionsOfARoleAfterANewPassword() {
+        administrator.run("GRANT SELECT ON KEYSPACE ks TO app");
+        TestClient owner = logIn("app", "secret");
+        TestClient other = logIn("app", "secret");
+
+        owner.run("ALTER ROLE app WITH PASSWORD = 'changed'", SELECT);
+
+        assertThat(other.getError(SELECT)).startsWith("UNAUTHORIZED").contains("password");
+        assertThat(other.isClosed()).isTrue();
+        administrator.run("ALTER ROLE app WITH PASSWORD = 'third'");
+        assertThat(owner.getError("ALTER ROLE app WITH PASSWORD = 'changed'")).startsWith("UNAUTHORIZED");
+        logIn("app", "third").run(SELECT);
+    }
+
+    @Test
+    void keepsConnectionsWhenTheSamePasswordIsSetAgain() {
+        TestClient client = logIn("app", "secret");
+
+        administrator.run("ALTER ROLE app WITH PASSWORD = 'secret'");
+
+        assertThat(client.select("LIST ROLES")).hasSize(1);
+    }
+
+    @Test
+    void closesConnectionOfTheAdministratorAfterANewPassword() {
+        node.setAdministratorPassword("changed");
+
+        assertThat(administrator.getError(SELECT)).startsWith("UNAUTHORIZED").contains("password");
+        assertThat(administrator.isClosed()).isTrue();
+        logIn(TestNode.ADMINISTRATOR, "changed").run(SELECT);
     }
 }

@@ -52,15 +52,6 @@ class CqlKnownIssuesTest {
         assertThat(TestClient.formatError(response)).startsWith("UNAUTHORIZED");
     }
 
-    @Test
-    @ExpectedFailure("text of the syntax error")
-    void omitsPasswordFromSyntaxError() {
-        String error = node.connect().getError("CREATE ROLE app WITH PASSWORD 'secret'");
-
-        assertThat(error).startsWith("SYNTAX_ERROR");
-        assertThat(error).as("text of the syntax error").doesNotContain("secret");
-    }
-
     private void applyBeforeSecondRead(TestClient client, String statement) {
         node.data.setWritesApplied(false);
         client.run(statement);

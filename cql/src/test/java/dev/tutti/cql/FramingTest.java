@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.request.Options;
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.Ready;
 import com.datastax.oss.protocol.internal.response.Supported;
 import com.datastax.oss.protocol.internal.response.result.DefaultRows;
 import com.datastax.oss.protocol.internal.response.result.Rows;
@@ -13,6 +14,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,5 +174,22 @@ class FramingTest {
         assertThat(client.getError(SELECT + " ".repeat(20_000)))
                 .startsWith("INVALID")
                 .contains("10000");
+    }
+
+    @Test
+    void acceptsASplitStartupWhileOthersExhaustTheLoginBudget() {
+        byte[] frame = encodePadded(node.open(), 1, 9_000);
+        for (int length = 900; length > 9; length /= 2) {
+            int partialLength = length;
+            Stream.generate(node::open).limit(200).forEach(other -> other.send(Arrays.copyOf(frame, partialLength)));
+        }
+        TestClient client = node.open();
+        byte[] startup =
+                client.encode(1, new Startup(Map.of("CQL_VERSION", "3.0.0", "APPLICATION_NAME", "a".repeat(300))));
+
+        client.send(Arrays.copyOf(startup, 200));
+        client.send(Arrays.copyOfRange(startup, 200, startup.length));
+
+        assertThat(client.receiveFrame().message).isInstanceOf(Ready.class);
     }
 }

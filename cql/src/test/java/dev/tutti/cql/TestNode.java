@@ -30,6 +30,8 @@ final class TestNode implements Authenticator {
 
     final EventLoop loop;
     private boolean isLoginRequired;
+    private String administratorPassword = ADMINISTRATOR_PASSWORD;
+    private int saltCount;
     private CompletableFuture<Void> nextHashGate = CompletableFuture.completedFuture(null);
 
     TestNode() {
@@ -100,18 +102,34 @@ final class TestNode implements Authenticator {
     }
 
     @Override
-    public CompletableFuture<LoginResult> checkPassword(String roleName, String password, String passwordHash) {
-        if (roleName.equals(ADMINISTRATOR) && password.equals(ADMINISTRATOR_PASSWORD)) {
+    public CompletableFuture<LoginResult> checkPassword(
+            String roleName, String password, String passwordHash, String clientAddress) {
+        if (roleName.equals(ADMINISTRATOR) && password.equals(administratorPassword)) {
             return CompletableFuture.completedFuture(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
         }
         return hashPassword(password)
-                .thenApply(hash -> hash.equals(passwordHash) ? LoginResult.ACCEPTED : LoginResult.REJECTED);
+                .thenApply(hash -> passwordHash != null && removeSalt(hash).equals(removeSalt(passwordHash))
+                        ? LoginResult.ACCEPTED
+                        : LoginResult.REJECTED);
+    }
+
+    @Override
+    public String getAdministratorHash() {
+        return administratorPassword;
     }
 
     @Override
     public CompletableFuture<String> hashPassword(String password) {
-        CompletableFuture<String> hash = nextHashGate.thenApply(_ -> "$" + password.hashCode());
+        CompletableFuture<String> hash = nextHashGate.thenApply(_ -> saltCount++ + "$" + password.hashCode());
         nextHashGate = CompletableFuture.completedFuture(null);
         return hash;
+    }
+
+    private static String removeSalt(String hash) {
+        return hash.substring(hash.indexOf('$') + 1);
+    }
+
+    void setAdministratorPassword(String password) {
+        administratorPassword = password;
     }
 }

@@ -27,7 +27,9 @@ import dev.tutti.cql.system.RingView;
 import dev.tutti.cql.system.SystemTables;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,8 +166,8 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         } catch (MalformedDataException exception) {
             responses.writeError(streamId, CqlException.malformed(exception));
         } catch (CqlException error) {
-            // Such a connection is refused for ever. Closing it makes the driver try its password on the new role.
-            handleRefusal(streamId, error, session.isRoleReplaced());
+            // Such a connection is refused for ever. Closing it makes the driver try its password again.
+            handleRefusal(streamId, error, session.requiresNewLogin());
         }
     }
 
@@ -264,17 +266,27 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private void checkPassword(int streamId, String roleName, String password, boolean hasLease) {
         Role role = shard.getCluster().getMetadata().getRole(roleName);
         boolean isRoleConfirmed = hasLease && !shard.getCluster().isInMinority();
+        Authenticator authenticator = service.getAuthenticator();
+        String administratorHash = authenticator.getAdministratorHash();
+        BooleanSupplier administratorCheck =
+                () -> !Objects.equals(administratorHash, authenticator.getAdministratorHash());
         shard.getLoop()
-                .requireSuccess(service.getAuthenticator()
-                        .checkPassword(roleName, password, Credentials.of(role).findLoginHash())
+                .requireSuccess(authenticator
+                        .checkPassword(
+                                roleName, password, Credentials.of(role).findLoginHash(), channel.getRemoteAddress())
                         .exceptionally(_ -> null)
                         .thenAcceptAsync(
-                                result -> finishLogin(streamId, role, result, isRoleConfirmed), shard.getLoop()));
+                                result -> finishLogin(streamId, role, result, isRoleConfirmed, administratorCheck),
+                                shard.getLoop()));
     }
 
     /** Answers a login. role is the one whose hash was checked; result is null if the password could not be checked. */
     private void finishLogin(
-            int streamId, @Nullable Role role, Authenticator.@Nullable LoginResult result, boolean isRoleConfirmed) {
+            int streamId,
+            @Nullable Role role,
+            Authenticator.@Nullable LoginResult result,
+            boolean isRoleConfirmed,
+            BooleanSupplier administratorCheck) {
         if (result == Authenticator.LoginResult.ACCEPTED && !isRoleConfirmed) {
             refuseLogin(streamId, ErrorCode.IS_BOOTSTRAPPING, Session.UNCONFIRMED_ROLE_MESSAGE);
             return;
@@ -288,6 +300,8 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             case ACCEPTED, ACCEPTED_AS_ADMINISTRATOR -> {
                 if (result == Authenticator.LoginResult.ACCEPTED) {
                     session.restrictToRole(requireNonNull(role));
+                } else {
+                    session.setAdministratorCheck(administratorCheck);
                 }
                 becomeReady();
                 responses.writeFrame(streamId, Frame.AUTH_SUCCESS, output -> Wire.writeBytes(output, null));

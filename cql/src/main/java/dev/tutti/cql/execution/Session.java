@@ -10,6 +10,8 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.system.RingView;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What statements know of their connection: its keyspace and its client's rights. Confined to the shard's loop. */
@@ -33,7 +35,16 @@ public final class Session {
 
     private long roleCreationEpoch;
 
-    /** The role as of roleEpoch; null while it is dropped, replaced or without LOGIN. */
+    /** The hash of the password that the client has proved. */
+    private @Nullable String passwordHash;
+
+    /** The hash of the password that the client last asked to set for its own role. */
+    private @Nullable String proposedPasswordHash;
+
+    /** Returns whether the administrator's password differs from the one with which the client logged in. */
+    private BooleanSupplier administratorCheck = () -> false;
+
+    /** The role as of roleEpoch; null while it is dropped, replaced, without LOGIN or has another password. */
     private @Nullable Role role;
 
     private long roleEpoch = -1;
@@ -138,24 +149,48 @@ public final class Session {
     public void restrictToRole(Role loginRole) {
         roleName = loginRole.name();
         roleCreationEpoch = loginRole.creationEpoch();
+        passwordHash = Credentials.of(loginRole).passwordHash();
     }
 
-    /** Throws Unauthorized if the role that logged in has been dropped or has lost LOGIN. */
+    /** Ends the administrator's login once isPasswordChanged returns true. */
+    public void setAdministratorCheck(BooleanSupplier isPasswordChanged) {
+        administratorCheck = isPasswordChanged;
+    }
+
+    /** Keeps the login valid if the role's password is changed to that of newHash, which this client has chosen. */
+    public void acceptPasswordHash(String newHash) {
+        proposedPasswordHash = newHash;
+    }
+
+    /** Throws Unauthorized if the role that logged in has been dropped or has lost LOGIN, or its password was changed. */
     public void checkLogin() {
         if (isLoginRevoked()) {
-            throw CqlException.unauthorized("Role " + roleName + " has been dropped or has LOGIN = false");
+            throw CqlException.unauthorized(
+                    requiresNewLogin()
+                            ? "The role was replaced or its password was changed since this connection logged in; log in again"
+                            : "Role " + roleName + " has been dropped or has LOGIN = false");
         }
     }
 
     public boolean isLoginRevoked() {
-        return roleName != null && findRole() == null;
+        return roleName == null ? administratorCheck.getAsBoolean() : findRole() == null;
     }
 
-    /** Returns whether another role has taken the name of the one that logged in. */
-    public boolean isRoleReplaced() {
-        Role current =
-                roleName == null ? null : shard.getCluster().getMetadata().getRole(roleName);
-        return current != null && current.creationEpoch() != roleCreationEpoch;
+    /** Returns whether the password was changed, or another role has taken the name of the one that logged in. */
+    public boolean requiresNewLogin() {
+        if (roleName == null) {
+            return administratorCheck.getAsBoolean();
+        }
+        Role current = shard.getCluster().getMetadata().getRole(roleName);
+        return current != null && !isLoginRole(current);
+    }
+
+    private boolean isLoginRole(Role current) {
+        String currentHash = Credentials.of(current).passwordHash();
+        if (currentHash != null && currentHash.equals(proposedPasswordHash)) {
+            passwordHash = currentHash;
+        }
+        return current.creationEpoch() == roleCreationEpoch && Objects.equals(currentHash, passwordHash);
     }
 
     public @Nullable String getRoleName() {
@@ -188,7 +223,7 @@ public final class Session {
         ClusterMetadata metadata = shard.getCluster().getMetadata();
         if (roleName != null && metadata.getEpoch() != roleEpoch) {
             Role current = metadata.getRole(roleName);
-            boolean isSameRole = current != null && current.creationEpoch() == roleCreationEpoch;
+            boolean isSameRole = current != null && isLoginRole(current);
             role = isSameRole && Credentials.of(current).canLogIn() ? current : null;
             roleEpoch = metadata.getEpoch();
         }

@@ -5,6 +5,7 @@ import dev.tutti.cql.parser.CqlParser.TypeContext;
 import dev.tutti.cql.protocol.CqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.BaseErrorListener;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -30,7 +31,17 @@ public final class StatementParser {
     /** The lexer, a token and a literal each copy the text. */
     private static final long BYTES_PER_CHARACTER = 4;
 
-    private static final BaseErrorListener THROWING_LISTENER = new BaseErrorListener() {
+    /** Also matches a role statement in which the keyword is misspelled. */
+    private static final Pattern PASSWORD_STATEMENT = Pattern.compile("(?i)passw|\\b(create|alter)\\s+(role|user)\\b");
+
+    /** Ends the parse at the first error. Clients log errors, so a statement that may hold a password is not quoted. */
+    private static final class ThrowingListener extends BaseErrorListener {
+        private final String text;
+
+        ThrowingListener(String text) {
+            this.text = text;
+        }
+
         @Override
         public void syntaxError(
                 Recognizer<?, ?> recognizer,
@@ -39,9 +50,12 @@ public final class StatementParser {
                 int column,
                 String message,
                 RecognitionException cause) {
-            throw CqlException.syntax("line " + line + ":" + column + " " + message);
+            String description = PASSWORD_STATEMENT.matcher(text).find()
+                    ? "unexpected input, which is not quoted because it may be a password"
+                    : message;
+            throw CqlException.syntax("line " + line + ":" + column + " " + description);
         }
-    };
+    }
 
     /** Ends a parse whose predictions read the same tokens again and again. */
     private static final class BoundedTokenStream extends CommonTokenStream {
@@ -86,7 +100,7 @@ public final class StatementParser {
         parser.setInterpreter(PredictionCache.createInterpreter(parser));
         parser.setTrimParseTree(true);
         parser.removeErrorListeners();
-        parser.addErrorListener(THROWING_LISTENER);
+        parser.addErrorListener(new ThrowingListener(text));
         parser.getInterpreter().setPredictionMode(PredictionMode.SLL);
         return parser;
     }
@@ -94,7 +108,7 @@ public final class StatementParser {
     static List<Token> tokenize(String text) {
         var lexer = new CqlLexer(CharStreams.fromString(text));
         lexer.removeErrorListeners();
-        lexer.addErrorListener(THROWING_LISTENER);
+        lexer.addErrorListener(new ThrowingListener(text));
         var tokens = new ArrayList<Token>();
         int bracketDepth = 0;
         int typeDepth = 0;

@@ -27,12 +27,16 @@ public final class FrameDecoder {
     /** A partial frame's buffer is at most this many times what has arrived, and never larger than the frame. */
     private static final int GROWTH_FACTOR = 4;
 
+    /** A body of up to this length needs no reservation before the login, so that others cannot make a login fail. */
+    private static final int MAX_UNRESERVED_LOGIN_BYTES = 2 << 10;
+
     private final int maxBodyLength;
     private final Handler handler;
     private final ByteReader body = new ByteReader();
     private final MemoryAccount memory;
     private Reservation reservation;
     private ByteWriter partialFrame = new ByteWriter(Frame.HEADER_LENGTH);
+    private int maxUnreservedLength = MAX_UNRESERVED_LOGIN_BYTES;
     private int skipByteCount;
     private boolean isStopped;
 
@@ -54,6 +58,7 @@ public final class FrameDecoder {
     public void switchPool(MemoryPool pool) {
         reservation.release();
         reservation = memory.createReservation(pool);
+        maxUnreservedLength = 0;
     }
 
     public int getPartialFrameBytes() {
@@ -115,7 +120,7 @@ public final class FrameDecoder {
         int length = partialFrame.length();
         if (length + count > partialFrame.array().length) {
             int capacity = (int) Math.min((long) GROWTH_FACTOR * (length + count), length + missingCount);
-            if (!reservation.tryResize(capacity - Frame.HEADER_LENGTH)) {
+            if (bodyLength > maxUnreservedLength && !reservation.tryResize(capacity - Frame.HEADER_LENGTH)) {
                 skipFrame(missingCount, CqlException.outOfMemory(bodyLength));
                 return 0;
             }

@@ -59,6 +59,7 @@ public final class ClientListener {
         NettyEventLoop controlLoop = threads.getControlLoop();
         serverChannel = Sockets.listen(controlLoop, address, channel -> {
             if (limiter.tryAdmit(channel)) {
+                limiter.setEvictable(channel, true);
                 channel.config().setAutoRead(false);
                 channel.pipeline().addLast(new ResetHandler());
                 Sockets.limitClientReads(channel);
@@ -108,6 +109,7 @@ public final class ClientListener {
                             channel,
                             settings,
                             shard.buffers(),
+                            () -> limiter.setEvictable(channel, false),
                             socket -> cql.openConnection(shard.index(), socket)));
         });
     }

@@ -70,6 +70,10 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     private CompletableFuture<Void> writability = CompletableFuture.completedFuture(null);
     private long writtenBytes;
+
+    /** Runs before the response that completes the login is sent; null afterwards. */
+    private @Nullable Runnable loginListener;
+
     private @Nullable ByteWriter output;
     private @Nullable Cancellable stallTimeout;
     private boolean isFlushQueued;
@@ -82,10 +86,12 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
             Channel channel,
             ClientSettings settings,
             Buffers buffers,
+            Runnable loginListener,
             Function<ClientChannel, CqlConnection> open) {
         super(loop, channel);
         this.settings = settings;
         this.buffers = buffers;
+        this.loginListener = loginListener;
         backlog = loop.getMemory().createReservation(MemoryPool.RESULT);
         remoteAddress = Sockets.getRemoteHost(channel);
         channel.config()
@@ -153,6 +159,10 @@ final class ClientSocket extends SocketHandler implements ClientChannel {
 
     @Override
     public void requestFlush() {
+        if (loginListener != null && connection.isReady()) {
+            loginListener.run();
+            loginListener = null;
+        }
         if (output != null && output.length() > MAX_BUFFERED_BYTES) {
             writeOutput(output);
         }

@@ -208,7 +208,8 @@ public final class InternodeNetwork {
                 Sockets.close(channel);
                 return;
             }
-            findRefusal(request.handshake())
+            Tls.findCertificateMismatch(channel, request.handshake().source().address())
+                    .or(() -> findRefusal(request.handshake()))
                     .ifPresentOrElse(
                             refusal -> failureHandler.accept(new MalformedDataException(refusal)),
                             () -> admitChannel(channel, request));

@@ -2,7 +2,9 @@ package dev.tutti.server.runtime;
 
 import io.netty.channel.Channel;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.slf4j.LoggerFactory;
 
 /** Bounds a listener's connections, in total, per remote address and by free descriptors. Thread-safe. */
@@ -15,6 +17,9 @@ public final class ConnectionLimiter {
     private final Map<Channel, String> addressByChannel = new HashMap<>();
     private final Map<String, Integer> countByAddress = new HashMap<>();
 
+    /** The channels that give way to a new one when the port is full, oldest first. */
+    private final SequencedSet<Channel> evictableChannels = new LinkedHashSet<>();
+
     public ConnectionLimiter(String portName, DescriptorShare descriptors, int maxCount, int maxCountPerAddress) {
         this.descriptors = descriptors;
         this.portName = portName;
@@ -26,13 +31,24 @@ public final class ConnectionLimiter {
     public synchronized boolean tryAdmit(Channel channel) {
         String address = Sockets.getRemoteHost(channel);
         int addressCount = countByAddress.getOrDefault(address, 0);
+        boolean lacksDescriptors = descriptors.isExceededBy(channel);
+        if ((addressByChannel.size() >= maxCount || lacksDescriptors)
+                && addressCount < maxCountPerAddress
+                && !evictableChannels.isEmpty()) {
+            Channel oldest = evictableChannels.getFirst();
+            log.warn("Closed a connection from %s that had not logged in, because the %s port is full"
+                    .formatted(addressByChannel.get(oldest), portName));
+            release(oldest);
+            Sockets.close(oldest);
+            lacksDescriptors = false;
+        }
         if (addressByChannel.size() >= maxCount || addressCount >= maxCountPerAddress) {
             log.warn("Refused a connection to the %s port from %s: %d of %d are open, %d of %d from that address"
                     .formatted(portName, address, addressByChannel.size(), maxCount, addressCount, maxCountPerAddress));
             Sockets.close(channel);
             return false;
         }
-        if (descriptors.isExceededBy(channel)) {
+        if (lacksDescriptors) {
             log.warn(
                     "Refused a connection to the %s port from %s: most of the limit of %d open files is in use; raise it (ulimit -n)"
                             .formatted(portName, address, DescriptorShare.DESCRIPTOR_LIMIT));
@@ -40,13 +56,23 @@ public final class ConnectionLimiter {
             return false;
         }
         addressByChannel.put(channel, address);
-        countByAddress.put(address, addressCount + 1);
+        countByAddress.merge(address, 1, Integer::sum);
         var _ = channel.closeFuture().addListener(_ -> release(channel));
         return true;
     }
 
+    /** Sets whether an admitted channel may be closed to make room for a new one. */
+    public synchronized void setEvictable(Channel channel, boolean isEvictable) {
+        if (isEvictable && addressByChannel.containsKey(channel)) {
+            evictableChannels.add(channel);
+        } else {
+            evictableChannels.remove(channel);
+        }
+    }
+
     /** Stops counting channel. Idempotent. */
     public synchronized void release(Channel channel) {
+        evictableChannels.remove(channel);
         String address = addressByChannel.remove(channel);
         if (address != null) {
             countByAddress.computeIfPresent(address, (_, count) -> count == 1 ? null : count - 1);

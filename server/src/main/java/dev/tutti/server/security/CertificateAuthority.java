@@ -59,13 +59,17 @@ record CertificateAuthority(Identity identity) {
 
     /** Issues a certificate that identifies the IP address and hostNames as both TLS server and TLS client. */
     Identity issueCertificate(String address, List<String> hostNames) throws IOException, GeneralSecurityException {
+        return issueCertificate(address, hostNames, KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth);
+    }
+
+    Identity issueCertificate(String address, List<String> hostNames, KeyPurposeId... purposes)
+            throws IOException, GeneralSecurityException {
         GeneralName[] names = Stream.concat(
                         Stream.of(new GeneralName(GeneralName.iPAddress, address)),
                         hostNames.stream().map(name -> new GeneralName(GeneralName.dNSName, name)))
                 .toArray(GeneralName[]::new);
         KeyPair keys = generateKeys();
         X500Principal issuer = identity.chain().getFirst().getSubjectX500Principal();
-        KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X509v3CertificateBuilder builder = createBuilder(
                         issuer, new X500Principal("CN=" + address), keys, NODE_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))

@@ -62,9 +62,14 @@ public record ClusterCredentials(Path directory) {
             writePrivateFile(node.getIdentityFile(), identity.formatCertificate() + identity.formatKey());
             for (Account account : Account.values()) {
                 String password = readOrCreate(getPasswordFile(account), PasswordHash.generatePassword());
-                writePrivateFile(
-                        node.getPasswordHashFile(account),
-                        PasswordHash.createHash(password, PasswordHash.GENERATED_PASSWORD_ITERATIONS));
+                Path hashFile = node.getPasswordHashFile(account);
+                // A new hash ends the account's connections.
+                if (!Files.exists(hashFile)
+                        || !PasswordHash.matches(
+                                password, Files.readString(hashFile).strip())) {
+                    writePrivateFile(
+                            hashFile, PasswordHash.createHash(password, PasswordHash.GENERATED_PASSWORD_ITERATIONS));
+                }
             }
             var _ = readOrCreate(node.getConfigurationFile(), """
                     listen_address: "%s"

@@ -15,13 +15,8 @@ import java.util.Base64;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +24,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks passwords on one thread, off the event loops. A successful check is remembered, so a fleet of clients that
+ * Checks passwords off the event loops. A successful check is remembered, so a fleet of clients that
  * reconnects costs one slow hash per role.
  */
 public final class PasswordAuthenticator implements Authenticator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PasswordAuthenticator.class);
-    private static final int MAX_QUEUED_HASHES = 32;
     private static final int MAX_REMEMBERED_CHECKS = 1024;
 
     /**
@@ -49,13 +43,10 @@ public final class PasswordAuthenticator implements Authenticator {
             "pbkdf2-sha256$" + PasswordHash.CHOSEN_PASSWORD_ITERATIONS + "$" + "A".repeat(22) + "$" + "A".repeat(43);
 
     private final @Nullable NodeCredentials credentials;
-    private final ThreadPoolExecutor hashingThread = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new ArrayBlockingQueue<>(MAX_QUEUED_HASHES),
-            Thread.ofPlatform().daemon().name("tutti-password").factory());
+    private final HashQueue roleHashes = new HashQueue();
+
+    /** The administrator's hash is fast, so guesses at roles must not delay it. */
+    private final HashQueue administratorHashes = new HashQueue();
 
     /** Keyed by a MAC under a key of this process. A null value is a mismatch, which the cache does not keep. */
     private final AsyncCache<String, Boolean> checks =
@@ -99,20 +90,27 @@ public final class PasswordAuthenticator implements Authenticator {
 
     @Override
     public CompletableFuture<LoginResult> checkPassword(
-            String roleName, String password, @Nullable String passwordHash) {
+            String roleName, String password, @Nullable String passwordHash, String clientAddress) {
         boolean isAdministrator = roleName.equals(Account.ADMIN.getUserName());
         String storedHash = isAdministrator ? hashByAccount.get(Account.ADMIN) : passwordHash;
         String hash = storedHash == null ? ABSENT_ROLE_HASH : storedHash;
         LoginResult success = isAdministrator ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : LoginResult.ACCEPTED;
         return checks.get(
                         computeMac(hash + "$" + password),
-                        (_, _) -> submitHashing(() -> checkWithPenalty(password, hash) ? true : null))
+                        (_, _) -> (isAdministrator ? administratorHashes : roleHashes)
+                                .submitHashing(clientAddress, () -> checkWithPenalty(password, hash) ? true : null))
                 .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
     }
 
     @Override
+    public @Nullable String getAdministratorHash() {
+        return hashByAccount.get(Account.ADMIN);
+    }
+
+    @Override
     public CompletableFuture<String> hashPassword(String password) {
-        return submitHashing(() -> PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
+        return roleHashes.submitHashing(
+                "", () -> PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
     }
 
     private static boolean checkWithPenalty(String password, String hash) {
@@ -124,16 +122,6 @@ public final class PasswordAuthenticator implements Authenticator {
             Thread.currentThread().interrupt();
         }
         return isMatch;
-    }
-
-    private <T> CompletableFuture<T> submitHashing(Supplier<T> computation) {
-        try {
-            return CompletableFuture.supplyAsync(computation, hashingThread);
-        } catch (RejectedExecutionException _) {
-            // Caffeine logs every failure of a load but a timeout or a cancellation.
-            return CompletableFuture.failedFuture(
-                    new TimeoutException(MAX_QUEUED_HASHES + " password checks are already queued"));
-        }
     }
 
     private String computeMac(String text) {

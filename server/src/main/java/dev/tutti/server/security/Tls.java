@@ -6,17 +6,26 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +36,9 @@ public final class Tls {
 
     /** The public-key operations of a handshake take milliseconds, which an event loop cannot spare. */
     private static final Executor HANDSHAKE_EXECUTOR = ForkJoinPool.commonPool();
+
+    private static final List<String> SERVER_PURPOSES =
+            List.of(KeyPurposeId.id_kp_serverAuth.getId(), KeyPurposeId.anyExtendedKeyUsage.getId());
 
     private record Contexts(
             SslContext clientListener, SslContext internodeListener, SslContext internodeConnector, Instant expiry) {}
@@ -90,6 +102,36 @@ public final class Tls {
             channel.pipeline()
                     .addFirst(current.internodeConnector()
                             .newHandler(channel.alloc(), host, peer.getPort(), HANDSHAKE_EXECUTOR));
+        }
+    }
+
+    /**
+     * Returns why the peer of an accepted internode channel is not the node at address. A connection carries requests
+     * both ways, so its certificate must pass the checks of {@link #addInternodeConnectorHandler} too.
+     */
+    public static Optional<String> findCertificateMismatch(Channel channel, String address) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        if (handler == null) {
+            return Optional.empty();
+        }
+        try {
+            var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            List<String> purposes = certificate.getExtendedKeyUsage();
+            if (purposes != null && Collections.disjoint(purposes, SERVER_PURPOSES)) {
+                return Optional.of("the certificate of " + address + " does not allow server authentication");
+            }
+            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+            byte[] expected = NetUtil.createByteArrayFromIpAddressString(address);
+            boolean isNamed = names != null
+                    && names.stream()
+                            .anyMatch(name -> name.getFirst().equals(GeneralName.iPAddress)
+                                    && Arrays.equals(expected, NetUtil.createByteArrayFromIpAddressString((String)
+                                            name.get(1))));
+            return isNamed
+                    ? Optional.empty()
+                    : Optional.of("the certificate of " + address + " does not name that IP address");
+        } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
+            return Optional.of("the certificate of " + address + " is unusable: " + e);
         }
     }
 

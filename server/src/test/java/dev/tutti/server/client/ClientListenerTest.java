@@ -125,6 +125,29 @@ class ClientListenerTest {
     }
 
     @Test
+    void replacesTheOldestConnectionWithoutLoginAtTheLimit() throws IOException {
+        listener = new ClientListener(
+                Sockets.createAddress(TestNetwork.FIRST_ADDRESS, 0),
+                new ClientSettings(
+                        MAX_CONNECTIONS, 2 * MAX_CONNECTIONS, LONG_TIMEOUT_NANOS, 1 << 20, LONG_TIMEOUT_NANOS, 0, 0),
+                new Tls(SecuritySettings.DEFAULTS),
+                threads,
+                service);
+        Socket ready = connect();
+        assertEchoes(ready);
+        Socket oldest = connect();
+        for (int count = 2; count < MAX_CONNECTIONS; count++) {
+            var _ = connect();
+        }
+        waitUntil(() -> listener.getConnectionCount() == MAX_CONNECTIONS);
+
+        assertEchoes(connect());
+
+        assertThat(TestNetwork.readUntilClosed(oldest)).isEmpty();
+        assertEchoes(ready);
+    }
+
+    @Test
     void closesAConnectionThatNeverLogsIn() throws IOException {
         listen(SHORT_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
 

@@ -16,6 +16,8 @@ import dev.tutti.server.TestNetwork;
 import dev.tutti.server.config.InternodeSettings;
 import dev.tutti.server.config.SecuritySettings;
 import dev.tutti.server.security.ClusterCredentials;
+import dev.tutti.server.security.NodeCredentials;
+import dev.tutti.server.security.TestCertificates;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -297,6 +299,27 @@ class InternodeNetworkTest {
                 .directory();
 
         assertRefused(startNode(FIRST_ADDRESS, credentials), startNode(SECOND_ADDRESS, credentials));
+    }
+
+    @Test
+    void refusesAConnectorWhoseCertificateNamesAnotherAddress() throws Exception {
+        Path credentials = new ClusterCredentials(directory)
+                .generate(List.of(SECOND_ADDRESS))
+                .getFirst()
+                .directory();
+
+        assertRefused(startNode(FIRST_ADDRESS, credentials), startNode(SECOND_ADDRESS, credentials));
+    }
+
+    @Test
+    void refusesAClientCertificateOfTheClusterCa() throws Exception {
+        var cluster = new ClusterCredentials(directory);
+        List<NodeCredentials> credentials = cluster.generate(List.of(FIRST_ADDRESS, SECOND_ADDRESS));
+        TestCertificates.issueClientCertificate(cluster, FIRST_ADDRESS);
+
+        assertRefused(
+                startNode(FIRST_ADDRESS, credentials.getFirst().directory()),
+                startNode(SECOND_ADDRESS, credentials.getLast().directory()));
     }
 
     private TestNode startNode(String address) throws IOException {

@@ -73,25 +73,46 @@ class CredentialsTest {
         var authenticator = new PasswordAuthenticator(node.directory());
         String hash = authenticator.hashPassword("secret").join();
 
-        assertThat(authenticator.checkPassword("app", "secret", hash).join()).isEqualTo(LoginResult.ACCEPTED);
-        assertThat(authenticator.checkPassword("app", "Secret", hash).join()).isEqualTo(LoginResult.REJECTED);
-        assertThat(authenticator.checkPassword("app", "secret", null).join()).isEqualTo(LoginResult.REJECTED);
-        assertThat(authenticator.checkPassword("app", "", "malformed").join()).isEqualTo(LoginResult.REJECTED);
-        assertThat(authenticator.checkPassword("admin", "secret", hash).join()).isEqualTo(LoginResult.REJECTED);
-        assertThat(authenticator.checkPassword("admin", adminPassword, null).join())
+        assertThat(authenticator
+                        .checkPassword("app", "secret", hash, SECOND_ADDRESS)
+                        .join())
+                .isEqualTo(LoginResult.ACCEPTED);
+        assertThat(authenticator
+                        .checkPassword("app", "Secret", hash, SECOND_ADDRESS)
+                        .join())
+                .isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator
+                        .checkPassword("app", "secret", null, SECOND_ADDRESS)
+                        .join())
+                .isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator
+                        .checkPassword("app", "", "malformed", SECOND_ADDRESS)
+                        .join())
+                .isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator
+                        .checkPassword("admin", "secret", hash, SECOND_ADDRESS)
+                        .join())
+                .isEqualTo(LoginResult.REJECTED);
+        assertThat(authenticator
+                        .checkPassword("admin", adminPassword, null, SECOND_ADDRESS)
+                        .join())
                 .isEqualTo(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
     }
 
     @Test
     void forgetsARotatedPassword() throws Exception {
         var authenticator = new PasswordAuthenticator(node.directory());
-        var _ = authenticator.checkPassword("admin", adminPassword, null).join();
+        var _ = authenticator
+                .checkPassword("admin", adminPassword, null, SECOND_ADDRESS)
+                .join();
 
         Files.delete(cluster.getPasswordFile(Account.ADMIN));
         var _ = cluster.generate(List.of(FIRST_ADDRESS));
         authenticator.reloadAccounts();
 
-        assertThat(authenticator.checkPassword("admin", adminPassword, null).join())
+        assertThat(authenticator
+                        .checkPassword("admin", adminPassword, null, SECOND_ADDRESS)
+                        .join())
                 .isEqualTo(LoginResult.REJECTED);
     }
 
@@ -104,5 +125,15 @@ class CredentialsTest {
         assertThatThrownBy(() -> new Tls(new SecuritySettings(node.directory(), true, true)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContaining("does not belong to the certificate");
+    }
+
+    @Test
+    void keepsTheAdministratorsHashWhenCertificatesAreRenewed() throws Exception {
+        String hash = new PasswordAuthenticator(node.directory()).getAdministratorHash();
+
+        var _ = cluster.generate(List.of(FIRST_ADDRESS));
+
+        assertThat(new PasswordAuthenticator(node.directory()).getAdministratorHash())
+                .isEqualTo(hash);
     }
 }

@@ -69,10 +69,15 @@ public final class FrontEnds {
 
         @Override
         public CompletableFuture<LoginResult> checkPassword(
-                String roleName, String password, @Nullable String passwordHash) {
+                String roleName, String password, @Nullable String passwordHash, String clientAddress) {
             LoginResult roleResult = password.equals(passwordHash) ? LoginResult.ACCEPTED : LoginResult.REJECTED;
             return CompletableFuture.completedFuture(
                     roleName.equals(ADMINISTRATOR) ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : roleResult);
+        }
+
+        @Override
+        public String getAdministratorHash() {
+            return ADMINISTRATOR;
         }
 
         @Override

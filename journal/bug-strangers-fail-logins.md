@@ -1,0 +1,17 @@
+# A client without a login made the logins of others fail
+
+**Found by** a model-run review of access, and shown on three nodes.
+
+**How it showed.** While 45 connections from one address sent wrong passwords, a right one from another address got `Overloaded`.
+
+**Cause.** Three resources served whoever came first: the queue of 32 hashes, the memory for partial frames before the login, and the port's connections.
+
+**Fix.** The queue runs first the address with the fewest pending and mismatched checks, and when full refuses the one that would run last. `admin`, whose hash is fast, has its own queue. A frame of
+up to 2 KiB needs no reservation before the login. At the limit of connections or descriptors, the oldest connection without a login gives way to a new one.
+
+**What no node can fix.** A right password and a guess look the same until they are hashed. So guesses from the client's own address, or each from a new one, can still delay a role's first
+login. A lockout was rejected, since it lets a stranger keep a role out for good.
+
+**Cost.** Up to 2 KiB outside the memory budget for each connection that has not logged in, and a second hashing thread.
+
+**Tests.** `HashQueueTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`.
