@@ -24,7 +24,7 @@ A result says whether the work limit or the row limit ended it, and only that li
 as the page. If the work limit still ends it, the page ends there. Only a response that cannot end, being unpaged or still without
 a row, raises the work limit, up to 16 MiB. Beyond that it continues from the boundary: one read cannot be unbounded in memory, and
 refusing would make a partition with many tombstones unreadable. `count(*)` at first always continued; it now follows the same rule,
-and returns to small reads once it has exceeded the limit.
+and returns to small reads once it has exceeded the limit. Such a response is [now checked](bug-torn-large-response.md).
 
 `PagingTest.showsWholeBatchesInEachPage` applies a batch before every read. The history checker demands whole batches of every
 page; [independent-check](independent-check.md) has the false alarm that made it record page ends.

@@ -13,6 +13,9 @@ package dev.tutti.cql;
  *     them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges writes
  *     below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
  *     journal/bug-cut-off-node-old-schema.md
+ * @param allowPartialWritesInLargeResults skips the check of a response that needs several reads of one partition, so
+ *     that it takes half the time and never fails under writes. Off, because the response can then show part of a write.
+ *     Turn it on if every write changes one row; see journal/bug-torn-large-response.md
  */
 public record CqlSettings(
         int clientPort,
@@ -21,7 +24,8 @@ public record CqlSettings(
         int maxInFlightRequestsPerShard,
         int maxPageBytes,
         long statementCacheBytes,
-        boolean allowChangesWithSilentNodes) {
+        boolean allowChangesWithSilentNodes,
+        boolean allowPartialWritesInLargeResults) {
     public static final CqlSettings DEFAULTS =
-            new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 4 << 20, 32L << 20, false);
+            new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 4 << 20, 32L << 20, false, false);
 }

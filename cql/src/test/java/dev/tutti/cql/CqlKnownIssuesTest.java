@@ -20,7 +20,7 @@ class CqlKnownIssuesTest {
     private static final int MAX_PAGE_BYTES = 10_000;
 
     private final TestNode node =
-            new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, MAX_PAGE_BYTES, 1 << 20, false));
+            new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, MAX_PAGE_BYTES, 1 << 20, false, false));
 
     @Test
     @ExpectedFailure("values of all pages")

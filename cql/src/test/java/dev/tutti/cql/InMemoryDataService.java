@@ -50,6 +50,7 @@ final class InMemoryDataService implements DataService {
     private boolean areWritesApplied = true;
     private long lastTimestamp;
     private int readCount;
+    private int maxReadRowCount;
     private long reservedBytes;
     private long peakReservedBytes;
     private long maxDelayNanos = 100_000;
@@ -76,6 +77,11 @@ final class InMemoryDataService implements DataService {
 
     void setMaxDelay(Duration maxDelay) {
         maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** Ends each read after rowCount live rows whatever its limits, as the largest read does, and none earlier. */
+    void setMaxReadRowCount(int rowCount) {
+        maxReadRowCount = rowCount;
     }
 
     int getReadCount() {
@@ -157,6 +163,9 @@ final class InMemoryDataService implements DataService {
         }
         boolean endsEarly = loop.getRandom().nextInt(4) == 0;
         int rowLimit = endsEarly ? 1 : command.liveRowLimit();
+        if (maxReadRowCount > 0) {
+            rowLimit = Math.min(command.liveRowLimit(), maxReadRowCount);
+        }
         TableMetadata table = cluster.getMetadata().getTable(command.key().tableId());
         builder.begin(command.selectPartition(command.key(), rowLimit)
                 .withVisibility(table.droppedColumnIds(), 0)

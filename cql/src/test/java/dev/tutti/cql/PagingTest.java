@@ -6,7 +6,9 @@ import com.datastax.oss.protocol.internal.request.Query;
 import dev.tutti.core.data.Mutation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -20,7 +22,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PagingTest {
-    private final TestNode node = new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 10_000, 1 << 20, false));
+    private final TestNode node =
+            new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 10_000, 1 << 20, false, false));
     private final TestClient client = node.connect();
 
     @BeforeEach
@@ -177,5 +180,114 @@ class PagingTest {
     private String getError(String query, byte[] pagingState) {
         return TestClient.formatError(client.call(new Query(
                 query, TestClient.createOptions(TestClient.QUORUM, List.of(), 2, ByteBuffer.wrap(pagingState)))));
+    }
+
+    /** Fills partition 1 with the rows 0 to 9 and 9,000 to 9,009, of which one read returns at most half. */
+    private void createPartitionBeyondOneRead() {
+        client.run("UPDATE t SET s = 0, v = '0' WHERE k = 1 AND c IN (%s, %s)"
+                .formatted(joinRange(0, 10), joinRange(9_000, 9_010)));
+        node.data.setMaxReadRowCount(8);
+    }
+
+    /** Applies the next of statements before each read that follows the first skippedReadCount. */
+    private void applyBeforeReads(int skippedReadCount, List<String> statements) {
+        node.data.setWritesApplied(false);
+        var mutations = new ArrayDeque<Mutation>();
+        for (String statement : statements) {
+            client.run(statement);
+            mutations.add(node.data.getMutations().getLast());
+        }
+        int lastSkippedRead = node.data.getReadCount() + skippedReadCount;
+        node.data.setReadListener(() -> {
+            if (node.data.getReadCount() > lastSkippedRead && !mutations.isEmpty()) {
+                node.data.apply(mutations.remove());
+            }
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            SELECT v FROM t WHERE k = 1                                     | 0    | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
+            SELECT v FROM t WHERE k = 1 ORDER BY c DESC                     | 0    | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
+            SELECT v FROM t WHERE k IN (0, 1) ORDER BY c                    | 0    | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
+            SELECT s FROM t WHERE k = 1                                     | 0    | UPDATE t SET s = 1 WHERE k = 1
+            SELECT count(*) FROM t                                          | 5000 | DELETE FROM t WHERE k = 1 AND c IN (0, 9009)
+            SELECT c, count(*) FROM t WHERE k = 1                           | 5000 | DELETE FROM t WHERE k = 1
+            SELECT count(*) FROM t WHERE k = 1                              | 5000 | UPDATE t SET v = '1' WHERE k = 1 AND c IN (-1, 9999)
+            SELECT c FROM t WHERE k = 1 AND v = '1' LIMIT 1 ALLOW FILTERING | 5000 | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
+            """)
+    void showsAWriteWholeInAResponseThatJoinsSeveralReads(String query, int pageSize, String write) {
+        int resultAfterCount = 0;
+        for (int skippedReadCount = 0; skippedReadCount < 25; skippedReadCount++) {
+            client.run("DELETE FROM t WHERE k = 1");
+            createPartitionBeyondOneRead();
+            List<String> resultBefore = client.select(query);
+            applyBeforeReads(skippedReadCount, List.of(write));
+
+            List<String> result = client.selectPages(query, pageSize).getFirst();
+
+            node.data.setReadListener(() -> {});
+            node.data.setWritesApplied(true);
+            node.data.apply(node.data.getMutations().getLast());
+            List<String> resultAfter = client.select(query);
+            assertThat(result)
+                    .as("with a write after %d reads", skippedReadCount)
+                    .isIn(resultBefore, resultAfter);
+            resultAfterCount += result.equals(resultAfter) ? 1 : 0;
+        }
+        assertThat(resultAfterCount).isGreaterThan(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void countsAPartitionThatGrowsAtOneEndDuringEveryRead(boolean isAtStart) {
+        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 3_000) + ")");
+        node.data.setMaxReadRowCount(700);
+        applyBeforeReads(
+                0,
+                IntStream.range(0, 200)
+                        .mapToObj(index -> isAtStart ? -2 - 2 * index : 10_000 + 2 * index)
+                        .map(row -> "UPDATE t SET v = '1' WHERE k = 1 AND c IN (%d, %d)".formatted(row, row + 1))
+                        .toList());
+
+        int count = Integer.parseInt(
+                client.select("SELECT count(*) FROM t WHERE k = 1").getFirst());
+
+        assertThat(count).isEven().isBetween(3_002, 3_398);
+    }
+
+    @Test
+    void countsInsertedRowsWhileTheirOtherColumnsAreUpdated() {
+        IntStream.range(0, 20).forEach(row -> client.run("INSERT INTO t (k, c) VALUES (1, " + row + ")"));
+        node.data.setMaxReadRowCount(8);
+        applyBeforeReads(0, Collections.nCopies(200, "UPDATE t SET s = 1, v = '1' WHERE k = 1 AND c IN (0, 10, 19)"));
+
+        assertThat(client.select("SELECT count(*) FROM t WHERE k = 1")).containsExactly("20");
+    }
+
+    /** The early row is absent whenever it is read, although it exists while the late one is absent. */
+    @Test
+    void noticesARowThatWasWrittenAndDeletedBetweenTwoReads() {
+        createPartitionBeyondOneRead();
+        String move =
+                "BEGIN BATCH DELETE FROM t WHERE k = 1 AND c = %d; INSERT INTO t (k, c) VALUES (1, %d); APPLY BATCH";
+        for (int skippedReadCount = 0; skippedReadCount < 25; skippedReadCount++) {
+            applyBeforeReads(skippedReadCount, List.of(move.formatted(9_009, -1), move.formatted(-1, 9_009)));
+
+            assertThat(client.select("SELECT count(*) FROM t WHERE k = 1")).containsExactly("20");
+
+            node.data.setReadListener(() -> {});
+            node.data.apply(node.data.getMutations().getLast());
+        }
+    }
+
+    @Test
+    void refusesAResponseWhosePartitionChangesAtBothEndsDuringEveryRead() {
+        createPartitionBeyondOneRead();
+        applyBeforeReads(0, Collections.nCopies(200, "UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)"));
+
+        assertThat(client.getError("SELECT v FROM t WHERE k = 1"))
+                .startsWith("INVALID")
+                .contains("changed during each", "cql.allow_partial_writes_in_large_results");
     }
 }

@@ -44,7 +44,20 @@ abstract sealed class RowCollector {
         markedByteCount = buffer == null ? 0 : buffer.length();
     }
 
-    /** Removes the rows that were added since {@link #setMark}. The response must not be full. */
+    record Mark(long rowCount, int byteCount) {}
+
+    final Mark getMark() {
+        return new Mark(markedRowCount, markedByteCount);
+    }
+
+    /** Removes the rows that were added since mark was set. */
+    final void resetTo(Mark mark) {
+        markedRowCount = mark.rowCount();
+        markedByteCount = mark.byteCount();
+        resetToMark();
+    }
+
+    /** Removes the rows that were added since {@link #setMark}, at which the response must not have been full. */
     void resetToMark() {
         rowCount = markedRowCount;
         if (buffer != null) {
@@ -113,6 +126,12 @@ abstract sealed class RowCollector {
         }
 
         @Override
+        void resetToMark() {
+            super.resetToMark();
+            hasMaxBytes = false;
+        }
+
+        @Override
         int getCapacity() {
             return hasMaxBytes ? 0 : maxRowCount - (int) rowCount;
         }
@@ -151,6 +170,14 @@ abstract sealed class RowCollector {
                 writeCurrentRow();
                 var input = new ByteReader(getBuffer().array());
                 Arrays.setAll(firstValues, _ -> Wire.readBytes(input));
+            }
+        }
+
+        @Override
+        void resetToMark() {
+            super.resetToMark();
+            if (rowCount == 0) {
+                Arrays.fill(firstValues, null);
             }
         }
 
@@ -201,7 +228,11 @@ abstract sealed class RowCollector {
         @Override
         void resetToMark() {
             super.resetToMark();
-            entries.subList((int) rowCount, entries.size()).clear();
+            List<Entry> removed = entries.subList((int) rowCount, entries.size());
+            entryBytes -= removed.stream()
+                    .mapToLong(entry -> ENTRY_OVERHEAD_BYTES + entry.sortKey().length)
+                    .sum();
+            removed.clear();
         }
 
         @Override

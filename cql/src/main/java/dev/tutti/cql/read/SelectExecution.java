@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Produces one response of a SELECT. Reads of several partitions overlap, and their results are consumed in key order.
  * A response takes its rows of a partition from one result, which shows each write whole; see journal/whole-pages.md.
- * Only what can neither fit one read nor be paged continues from a result's boundary. Confined to the shard's loop.
+ * What can neither fit one read nor be paged continues from a result's boundary, and is then checked as a {@link
+ * ReadPass}. Confined to the shard's loop.
  */
 final class SelectExecution {
     /**
@@ -79,6 +80,11 @@ final class SelectExecution {
     /** A statement with a filter or expensive selectors fails after this long without a page: nothing else stops it when its client times out. */
     private static final long MAX_EVALUATION_MILLIS = 10_000;
 
+    /** A response that joins several reads of a partition fails once writes have spoiled this many passes. */
+    private static final int MAX_PASS_COUNT = 3;
+
+    private static final long NOT_REPEATING = -1;
+
     private final Request request;
     private final PartitionStore store;
     private final ReadTemplate template;
@@ -106,6 +112,12 @@ final class SelectExecution {
     private int readCount;
     private int maxReadCount = INITIAL_CONCURRENT_READ_COUNT;
     private boolean isAdvancing;
+
+    /** The time spent on reading rows again, which does not count toward MAX_EVALUATION_MILLIS. */
+    private long repetitionNanos;
+
+    /** The elapsed time at which firstRead completed its first pass, while it checks or repeats that. */
+    private long repetitionStartNanos = NOT_REPEATING;
 
     /** Whether a task that resumes the execution is waiting behind the loop's other work. */
     private boolean isYielding;
@@ -267,6 +279,10 @@ final class SelectExecution {
 
     private void consumeFirstResult() {
         PartitionRead read = requireNonNull(firstRead);
+        if (read.isVerifying) {
+            consumeRepeatedResult(read);
+            return;
+        }
         if (!read.isInterrupted()) {
             collector.setMark();
             read.markedRowCount = read.rowCount;
@@ -291,6 +307,50 @@ final class SelectExecution {
             read.send();
             return;
         }
+        if (isShort && !collector.mayEndPage()) {
+            if (template.filter() != null) {
+                checkElapsedTime();
+            }
+            read.recordContinuedResult(requireNonNull(boundary));
+            read.resumeAt(boundary);
+        } else if (read.recordLastResult()) {
+            finishRead(read, boundary);
+        } else {
+            repetitionStartNanos = repetitionStartNanos == NOT_REPEATING ? getElapsedNanos() : repetitionStartNanos;
+            read.startVerification(boundary);
+        }
+    }
+
+    private void consumeRepeatedResult(PartitionRead read) {
+        ReadResult result = requireNonNull(read.result);
+        ReadPass pass = requireNonNull(read.pass);
+        pass.addRepeatedResult(read.command, result);
+        store.releaseResult(result);
+        byte[] boundary = result.boundary();
+        if (request.getSession().isClosed()) {
+            request.fail(Session.createClosedError());
+        } else if (boundary != null) {
+            read.command = read.command.resumeAt(boundary, Integer.MAX_VALUE);
+            read.send();
+        } else if (pass.isWholeAtLastRead()) {
+            finishRead(read, read.finalBoundary);
+        } else if (pass.getPassCount() < MAX_PASS_COUNT) {
+            read.restartPass();
+        } else {
+            throw CqlException.invalid(
+                    "A partition of " + template.table() + " is too large for one read, and changed during each of "
+                            + MAX_PASS_COUNT
+                            + " attempts, so the result could show part of a write. Restrict its clustering columns, page"
+                            + " through its rows, or set cql.allow_partial_writes_in_large_results");
+        }
+    }
+
+    /** Ends the response's use of a partition, whose rows continue at boundary unless that is null. */
+    private void finishRead(PartitionRead read, byte @Nullable [] boundary) {
+        if (repetitionStartNanos != NOT_REPEATING) {
+            repetitionNanos += getElapsedNanos() - repetitionStartNanos;
+            repetitionStartNanos = NOT_REPEATING;
+        }
         if (boundary == null) {
             firstRead = read.next;
             lastRead = firstRead == null ? null : lastRead;
@@ -299,19 +359,14 @@ final class SelectExecution {
         }
         if (firstRead == null && nextKeyIndex == keys.size() && nextListing == null) {
             collector.respond(null);
-        } else if (collector.getCapacity() == 0 || (isShort && collector.mayEndPage()) || isPageOverdue()) {
+        } else if (collector.getCapacity() == 0 || boundary != null || isPageOverdue()) {
             int remainingCount = collector.getRowCountForLaterPages();
             var state = new PagingState(
                     read.command.key(), boundary == null ? Bytes.EMPTY : boundary, read.rowCount, remainingCount);
             collector.respond(
                     remainingCount == 0 ? null : state.encode(template.table(), collector.selection.metadata()));
-        } else {
-            if (template.filter() != null) {
-                checkElapsedTime();
-            }
-            if (boundary != null) {
-                read.resumeAt(boundary);
-            }
+        } else if (template.filter() != null) {
+            checkElapsedTime();
         }
     }
 
@@ -323,7 +378,8 @@ final class SelectExecution {
     }
 
     private void checkElapsedTime() {
-        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(getElapsedNanos());
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(
+                (repetitionStartNanos == NOT_REPEATING ? getElapsedNanos() : repetitionStartNanos) - repetitionNanos);
         if (elapsedMillis > MAX_EVALUATION_MILLIS) {
             throw CqlException.limitExceeded(
                     template.filter() == null
@@ -366,6 +422,21 @@ final class SelectExecution {
         /** The {@link ReadCommand#workLimitBytes} beyond which the read is not repeated. */
         private int maxReadBytes = MAX_READ_BYTES;
 
+        /** The reads so far, once the response needs more than one; and the pass that a write has spoiled. */
+        private @Nullable ReadPass pass;
+
+        private @Nullable ReadPass spoiledPass;
+
+        /** The state of the response and the rowCount before the first result of pass. */
+        private RowCollector.@Nullable Mark passMark;
+
+        private int passRowCount;
+
+        /** Whether command reads the rows of pass again, after the response has taken its rows up to finalBoundary. */
+        private boolean isVerifying;
+
+        private byte @Nullable [] finalBoundary;
+
         PartitionRead(ReadCommand command) {
             this.command = command;
         }
@@ -401,6 +472,43 @@ final class SelectExecution {
             }
             command = command.withLimits(rowLimit, resultBytes);
             return true;
+        }
+
+        void recordContinuedResult(byte[] boundary) {
+            if (pass != null) {
+                pass.addResult(command, requireNonNull(result), boundary);
+            } else if (!request.getShard().getSettings().allowPartialWritesInLargeResults()) {
+                pass = new ReadPass(command, requireNonNull(result), boundary, spoiledPass);
+                passMark = collector.getMark();
+                passRowCount = markedRowCount;
+            }
+        }
+
+        /** Returns whether the response's rows of this partition need no verification. */
+        boolean recordLastResult() {
+            if (pass == null) {
+                return true;
+            }
+            pass.addResult(command, requireNonNull(result), null);
+            return pass.isWholeAtFirstRead();
+        }
+
+        void startVerification(byte @Nullable [] boundary) {
+            isVerifying = true;
+            finalBoundary = boundary;
+            command = requireNonNull(pass).createRepetition(pageReadBytes);
+            send();
+        }
+
+        void restartPass() {
+            collector.resetTo(requireNonNull(passMark));
+            rowCount = passRowCount;
+            examinedRowCount = 0;
+            isVerifying = false;
+            command = requireNonNull(pass).getFirstCommand();
+            spoiledPass = pass;
+            pass = null;
+            send();
         }
 
         void resumeAt(byte[] boundary) {

@@ -74,7 +74,8 @@ public record HeapDivision(long heapBytes, int shardCount) {
                 base.maxInFlightRequestsPerShard(),
                 base.maxPageBytes(),
                 Math.min(base.statementCacheBytes(), (long) (heapBytes * STATEMENT_CACHE_SHARE)),
-                base.allowChangesWithSilentNodes());
+                base.allowChangesWithSilentNodes(),
+                base.allowPartialWritesInLargeResults());
     }
 
     /** The result always admits one request of the largest size. */

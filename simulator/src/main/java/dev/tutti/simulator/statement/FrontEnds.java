@@ -33,7 +33,8 @@ public final class FrontEnds {
                 defaults.maxInFlightRequestsPerShard(),
                 defaults.maxPageBytes(),
                 defaults.statementCacheBytes(),
-                allowChangesWithSilentNodes);
+                allowChangesWithSilentNodes,
+                defaults.allowPartialWritesInLargeResults());
     }
 
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */

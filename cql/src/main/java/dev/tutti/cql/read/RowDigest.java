@@ -1,0 +1,85 @@
+package dev.tutti.cql.read;
+
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Summarizes the results of consecutive reads of one partition, wherever their boundaries fall, so that later reads of
+ * the same rows show whether a write has changed what a statement sees of them. Not thread-safe.
+ */
+final class RowDigest {
+    /** Covers the difference between two clocks, and writes that were in flight when the statement began. */
+    private static final long RECENT_SECONDS = 2;
+
+    private static final long MICROS_PER_SECOND = 1_000_000;
+
+    private final byte @Nullable [] boundary;
+    private long hash;
+    private boolean isEmpty = true;
+
+    /** The newest partition or range tombstone of the first result, whose slices include those of the others. */
+    private long firstDeletionStamp = Long.MIN_VALUE;
+
+    private long lastDeletionStamp = Long.MIN_VALUE;
+
+    /** @param boundary if not null, the rows that a read passes before it are left out */
+    RowDigest(byte @Nullable [] boundary) {
+        this.boundary = boundary;
+    }
+
+    void addRows(ReadCommand command, byte[] rows) {
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            if (row.isRegular()) {
+                if (boundary == null || (row.compareKey(boundary) < 0) == command.isReversed()) {
+                    hash += computeRowHash(command, row, atom);
+                }
+            } else if (row.keyKind() != RowKeys.STATIC && atom.reset(row).next()) {
+                lastDeletionStamp = Math.max(lastDeletionStamp, atom.stamp());
+            }
+        }
+        firstDeletionStamp = isEmpty ? lastDeletionStamp : firstDeletionStamp;
+        isEmpty = false;
+    }
+
+    /** Recent tombstones count, since they reveal a row that came and went. Repair omits older ones at any time. */
+    private static long computeRowHash(ReadCommand command, RowCursor row, AtomCursor atom) {
+        long recentStamp = (command.nowSeconds() - RECENT_SECONDS) * MICROS_PER_SECOND;
+        long keyHash = row.computeKeyHash();
+        long rowHash = 0;
+        boolean hasMarker = false;
+        for (atom.reset(row); atom.next(); ) {
+            boolean isLive = atom.isLive(command.nowSeconds());
+            // Behind a live marker, unselected cells do not even decide whether the row exists.
+            if ((isLive || atom.stamp() > recentStamp) && !(hasMarker && command.isUnselected(atom.columnId()))) {
+                rowHash += atom.computeHash(keyHash);
+            }
+            hasMarker |= isLive && atom.columnId() == Atoms.ROW_MARKER_COLUMN;
+        }
+        return rowHash;
+    }
+
+    /** Returns a hash of the selected static cells, and of whether any static cell is live. */
+    static long computeStaticHash(ReadCommand command, byte[] rows) {
+        long cellHash = 0;
+        boolean isLive = false;
+        for (RowCursor row = new RowCursor().reset(rows); row.next() && !row.isRegular(); ) {
+            for (AtomCursor atom = new AtomCursor().reset(row); row.keyKind() == RowKeys.STATIC && atom.next(); ) {
+                if (atom.isLive(command.nowSeconds())) {
+                    isLive = true;
+                    cellHash += command.isUnselected(atom.columnId()) ? 0 : atom.computeHash(0);
+                }
+            }
+        }
+        return Bytes.combineHashes(cellHash, isLive ? 1 : 0);
+    }
+
+    boolean isUnchangedSince(RowDigest earlier) {
+        return hash == earlier.hash && lastDeletionStamp <= earlier.firstDeletionStamp;
+    }
+}
