@@ -14,8 +14,8 @@ shard's, and the restore takes the highest. The replicas get the floor only at c
 older; until then it is in the marker comment, and CQL enforces it. Deriving a floor from the start time and the grace period was
 rejected, because it would refuse the imports that a young table accepts.
 
-**Cost.** A restore also writes the tombstones, which then stay for another grace period. A table with a floor or a dropped column
-needs protocol version 4. Snapshots of format version 1 have no floor, and those of b18cc03 no column drops.
+**Cost.** A restore also writes the tombstones, which then stay for another grace period. Below protocol version 4, the floor and the drops
+[stay in the comment](bug-restore-during-upgrade.md). Snapshots of format version 1 have no floor, and those of b18cc03 no column drops.
 
 **Test.** `RestoreTest.tombstonesAndExpiredCellsStillDeleteOlderWrites`, `refusesTimestampsWhoseTombstonesWerePurged` and
 `remembersDropsOfColumns`; `RestoringTableTest`.

@@ -12,6 +12,6 @@ all rights.
 The command lists every right of the snapshot that a role lacks. Granting the missing rights to existing roles was rejected,
 because that would undo a REVOKE.
 
-**Cost.** Roles with rights need protocol version 4.
+**Cost.** Below protocol version 4, a role takes [three changes](bug-restore-during-upgrade.md).
 
 **Test.** `RestoreTest.noEpochHasRoleWithoutItsRights`, `SchemaChangeTest.createsRoleWithAllOfItsRightsOrNotAtAll`.

@@ -89,4 +89,19 @@ public record ClusterSettings(
                 maxProtocolVersion,
                 newTrustsTimedDiskProofs);
     }
+
+    public ClusterSettings withMaxProtocolVersion(int newMaxProtocolVersion) {
+        return new ClusterSettings(
+                clusterName,
+                dataCenter,
+                rack,
+                seeds,
+                replacedAddress,
+                rangeCount,
+                minGraceSeconds,
+                probeInterval,
+                maxClockOffset,
+                newMaxProtocolVersion,
+                trustsTimedDiskProofs);
+    }
 }

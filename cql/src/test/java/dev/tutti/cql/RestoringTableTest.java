@@ -2,6 +2,7 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.SchemaChange;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -9,12 +10,33 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients may do to a table whose comment marks an incomplete restore. */
 class RestoringTableTest {
-    private final TestClient client = new TestNode().connect();
+    private static final String SUFFIX = " [restored; refuses timestamps up to 100; dropped column 0x77 at 200/200]";
+
+    private final TestNode node = new TestNode();
+    private final TestClient client = node.connect();
 
     @BeforeEach
     void createTable() {
-        client.run("CREATE TABLE likes (k int PRIMARY KEY, v int) WITH comment ="
-                + " 'incomplete restore of snapshot 1-a, 7 ranges written; refuses timestamps up to 100'");
+        client.run("CREATE TABLE likes (k int PRIMARY KEY, v int, w int)");
+        String comment = "incomplete restore of snapshot 1-a, table 3, 7 ranges written" + SUFFIX;
+        node.cluster
+                .propose(new SchemaChange.AlterTableOptions("ks", "likes", null, null, comment))
+                .join();
+    }
+
+    @Test
+    void keepsDeferredDeletionsUnderANewCommentButCopiesThemToNoOtherTable() {
+        client.run(
+                "ALTER TABLE likes WITH comment = 'abandoned restore'",
+                "ALTER TABLE likes WITH comment = 'mine'",
+                "INSERT INTO likes (k, v, w) VALUES (1, 1, 1) USING TIMESTAMP 200",
+                "CREATE TABLE copy (k int PRIMARY KEY) WITH comment = 'mine" + SUFFIX + "'",
+                "INSERT INTO copy (k) VALUES (1) USING TIMESTAMP 100");
+
+        assertThat(client.getError("INSERT INTO likes (k) VALUES (1) USING TIMESTAMP 100"))
+                .contains("refuses timestamps up to 100");
+        assertThat(client.select("SELECT v FROM likes")).containsExactly("1");
+        assertThat(client.select("SELECT w FROM likes")).containsExactly("null");
     }
 
     @Test

@@ -12,7 +12,6 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.AdminJson;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,7 +88,7 @@ class MixedReleaseSnapshotTest {
                         .filter(file -> Files.exists(file) && !isDamaged.get())
                         .toList()
                         .forEach(file -> {
-                            flipMiddleByte(file);
+                            SnapshotTest.flipMiddleByte(file);
                             isDamaged.set(true);
                         });
             }
@@ -133,16 +132,6 @@ class MixedReleaseSnapshotTest {
                 1,
                 Stream.concat(Stream.of(arguments), Stream.of("--port=" + PROXY_PORT, "--directory=" + directory))
                         .toArray(String[]::new));
-    }
-
-    private static void flipMiddleByte(Path file) {
-        try {
-            byte[] content = Files.readAllBytes(file);
-            content[content.length / 2] ^= 1;
-            Files.write(file, content);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static void forwardRequest(int number, HttpExchange exchange) throws IOException {

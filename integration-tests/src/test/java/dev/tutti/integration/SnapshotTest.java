@@ -7,11 +7,13 @@ import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,6 +137,12 @@ class SnapshotTest {
 
             cluster.runCql("DROP KEYSPACE test").assertSuccess();
             cluster.runCommand(1, "restore", location, "--roles").assertFailure("has no roles");
+            Path damagedFile = listFiles(snapshot).stream()
+                    .max(Comparator.comparingLong(file -> file.toFile().length()))
+                    .orElseThrow();
+            flipMiddleByte(damagedFile);
+            cluster.runCommand(1, "restore", location).assertFailure(damagedFile.toString());
+            flipMiddleByte(damagedFile);
             cluster.runCommand(1, "restore", location).assertSuccess("303 rows");
             assertThat(cluster.runCql(QUERY)).isEqualTo(expected);
         }
@@ -190,9 +198,17 @@ class SnapshotTest {
     /** Damages every file, since the restore skips the ranges that another replica saved. A second call undoes it. */
     private static void flipMiddleBytes(Path snapshot) throws IOException {
         for (Path file : listFiles(snapshot)) {
+            flipMiddleByte(file);
+        }
+    }
+
+    static void flipMiddleByte(Path file) {
+        try {
             byte[] content = Files.readAllBytes(file);
             content[content.length / 2] ^= 1;
             Files.write(file, content);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

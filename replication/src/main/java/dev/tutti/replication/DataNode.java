@@ -16,6 +16,7 @@ import dev.tutti.replication.request.NodeSuspicions;
 import dev.tutti.replication.request.ShardRouter;
 import dev.tutti.replication.scheduler.BackgroundController;
 import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.replication.snapshot.DeletionMigrator;
 import dev.tutti.replication.snapshot.RestoreService;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.ClusterVerifier;
@@ -69,6 +70,7 @@ public final class DataNode {
                 environment.fileSystem(),
                 environment.dataDirectory().resolve("snapshots"));
         snapshots.start(controlLoop);
+        DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
         restores = new RestoreService(
                 cluster, contexts.stream().map(ShardContext::loop).toList(), dataServices, environment.fileSystem());

@@ -130,14 +130,15 @@ public final class SchemaStatements {
             case DropColumnsContext _ -> throw CqlException.unsupported("ALTER TABLE DROP with USING TIMESTAMP");
             case AlterOptionsContext alter -> {
                 TableOptionChanges options = TableOptionChanges.parse(alter.property());
-                options.checkNotRestoring(compilation.getCatalog().findTable(keyspaceName, name));
+                Table table = compilation.getCatalog().findTable(keyspaceName, name);
+                options.checkNotRestoring(table);
                 warnings = options.warnings();
                 yield new SchemaChange.AlterTableOptions(
                         keyspaceName,
                         name,
                         options.gcGraceSeconds(),
                         options.defaultTtlSeconds(),
-                        options.comment(),
+                        options.getStoredComment(table),
                         options.isInImportMode());
             }
             case AlterationContext other ->

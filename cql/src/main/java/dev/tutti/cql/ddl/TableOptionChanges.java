@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cql.parser.CqlParser.PropertyContext;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.snapshot.DeferredDeletions;
 import dev.tutti.replication.snapshot.RestoreMarker;
 import java.util.List;
 import java.util.Objects;
@@ -63,7 +64,8 @@ record TableOptionChanges(
         return new TableOptionChanges(
                 findSeconds(properties, "gc_grace_seconds", Integer.MAX_VALUE),
                 findSeconds(properties, "default_time_to_live", Table.MAX_TTL_SECONDS),
-                comment,
+                // A statement from DESCRIBE may have the suffix, which applies only to that table.
+                comment == null ? null : DeferredDeletions.removeSuffix(comment),
                 properties.findBoolean("import_mode"),
                 ignored.isEmpty() ? List.of() : List.of("Tutti ignores the storage-tuning options " + ignored));
     }
@@ -83,6 +85,15 @@ record TableOptionChanges(
                 Objects.requireNonNullElse(defaultTtlSeconds, defaults.defaultTtlSeconds()),
                 Objects.requireNonNullElse(comment, defaults.comment()),
                 Boolean.TRUE.equals(isInImportMode));
+    }
+
+    /** Returns the comment to store, which keeps the suffix of a restored table. */
+    @Nullable
+    String getStoredComment(@Nullable Table table) {
+        return comment == null || table == null
+                ? comment
+                : DeferredDeletions.parseComment(table.getMetadata().options().comment())
+                        .appendSuffix(comment);
     }
 
     /** A restore keeps its progress in the comment, needs its own grace period, and sets these options when it completes. */

@@ -8,6 +8,7 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.snapshot.DeferredDeletions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -25,12 +26,16 @@ final class ColumnDropFilter {
     private final Map<Integer, Drop> dropsByColumnId;
     private final long latestDropMicros;
 
-    ColumnDropFilter(Table table, List<CellOperation> operations) {
+    ColumnDropFilter(Table table, List<CellOperation> operations, DeferredDeletions deferredDeletions) {
         dropsByColumnId = operations.stream()
                 .map(CellOperation::column)
                 .distinct()
-                .flatMap(column ->
-                        table.getMetadata().findDrop(column.name()).map(times -> new Drop(column, times)).stream())
+                .flatMap(column -> table
+                        .getMetadata()
+                        .findDrop(column.name())
+                        .or(() -> deferredDeletions.findDrop(column.name()))
+                        .map(times -> new Drop(column, times))
+                        .stream())
                 .collect(Collectors.toMap(drop -> drop.column().id(), drop -> drop));
         latestDropMicros = dropsByColumnId.values().stream()
                 .mapToLong(drop -> drop.times().wallMicros())

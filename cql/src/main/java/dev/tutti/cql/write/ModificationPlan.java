@@ -15,7 +15,7 @@ import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.snapshot.RestoreMarker;
+import dev.tutti.replication.snapshot.DeferredDeletions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -42,6 +42,7 @@ public final class ModificationPlan implements Plan {
 
     private final ExactClustering exactClustering;
     private final ColumnDropFilter dropFilter;
+    private final long restoreFloorMicros;
 
     /**
      * The operations in groups, each ascending by column and with at most one per column, so that a group writes a
@@ -70,7 +71,10 @@ public final class ModificationPlan implements Plan {
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
         exactClustering = new ExactClustering(table);
-        dropFilter = new ColumnDropFilter(table, operations);
+        var deferredDeletions =
+                DeferredDeletions.parseComment(table.getMetadata().options().comment());
+        dropFilter = new ColumnDropFilter(table, operations, deferredDeletions);
+        restoreFloorMicros = deferredDeletions.timestampFloorMicros();
     }
 
     private static CellOperation[][] groupOperations(
@@ -202,14 +206,12 @@ public final class ModificationPlan implements Plan {
         }
     }
 
-    /** The replicas of a table that is being restored must accept old timestamps, so only this check keeps clients' out. */
+    /** The replicas of a restored table accept old timestamps while its floor is deferred, so only this check keeps clients' out. */
     private void checkRestoreFloor(long timestamp) {
-        long floorMicros =
-                RestoreMarker.parseTimestampFloor(table.getMetadata().options().comment());
-        if (floorMicros != Long.MIN_VALUE && timestamp <= floorMicros) {
-            throw CqlException.invalid(
-                    "Timestamp " + timestamp + " is too old: " + table + " refuses timestamps up to " + floorMicros
-                            + ", because the table that it is restored from may have purged the deletes of such writes");
+        if (restoreFloorMicros != Long.MIN_VALUE && timestamp <= restoreFloorMicros) {
+            throw CqlException.invalid("Timestamp " + timestamp + " is too old: " + table + " refuses timestamps up to "
+                    + restoreFloorMicros
+                    + ", because the table that it is restored from may have purged the deletes of such writes");
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -36,7 +37,7 @@ final class RestorePlan {
             Set.of("system", "system_auth", "system_schema", "system_virtual_schema");
 
     private final Catalog catalog;
-    private final RestoreMarker marker;
+    private final String snapshotId;
     private final ClusterMetadata metadata;
 
     /** Whether the completion was interrupted after it may have removed some markers. */
@@ -44,14 +45,20 @@ final class RestorePlan {
 
     RestorePlan(RestoreRequest request, ClusterMetadata metadata) {
         catalog = request.catalog();
-        marker = new RestoreMarker(request.snapshotId());
+        snapshotId = request.snapshotId();
         this.metadata = metadata;
         int minRangeCount = catalog.tables().stream()
                 .flatMapToInt(table -> findProgress(table).stream())
                 .min()
                 .orElse(0);
         wasCompleting = minRangeCount == RestoreProgress.ALL_RANGES
-                && catalog.tables().stream().allMatch(this::exists);
+                && catalog.tables().stream().allMatch(this::exists)
+                && catalog.tables().stream().anyMatch(this::hasFinalMarker);
+    }
+
+    /** Returns whether all nodes know InheritDeletions and CreateRoleWithRights. */
+    static boolean hasAllChanges(ClusterMetadata metadata) {
+        return metadata.getProtocolVersion() >= EXACT_RESTORE_VERSION;
     }
 
     /** Returns the changes that create what is missing of the catalog, each of which leaves a state that can be continued. */
@@ -70,9 +77,7 @@ final class RestorePlan {
         if (!wasCompleting) {
             catalog.tables().forEach(table -> changes.addAll(defineTable(table)));
         }
-        catalog.roles().stream()
-                .filter(role -> metadata.getRole(role.name()) == null)
-                .forEach(role -> changes.add(defineRole(role)));
+        catalog.roles().forEach(role -> changes.addAll(defineRole(role)));
         return changes;
     }
 
@@ -81,8 +86,7 @@ final class RestorePlan {
         var targets = new ArrayList<RestoreTarget>();
         var restoredRangeCounts = new TreeMap<String, Integer>();
         for (Table table : catalog.tables()) {
-            targets.add(new RestoreTarget(
-                    marker.snapshotId(), table, requireTable(table).id()));
+            targets.add(new RestoreTarget(snapshotId, table, requireTable(table).id()));
             restoredRangeCounts.put(
                     table.getQualifiedName(), wasCompleting ? RestoreProgress.ALL_RANGES : requireProgress(table));
         }
@@ -124,41 +128,42 @@ final class RestorePlan {
     }
 
     private List<SchemaChange> defineTable(Table table) {
-        if (table.timestampFloorMicros() != Long.MIN_VALUE
-                || !table.columnDrops().isEmpty()) {
-            requireExactRestoreVersion("the earlier deletes of table " + table.getQualifiedName());
-        }
-        var changes = new ArrayList<SchemaChange>();
         if (exists(table)) {
             var _ = requireProgress(table);
-        } else {
-            changes.add(new SchemaChange.CreateTable(
-                    table.keyspace(),
-                    table.name(),
-                    table.columns().stream()
-                            .map(column -> new SchemaChange.ColumnDefinition(
-                                    column.name(), column.kind(), column.type(), column.isDescending()))
-                            .toList(),
-                    new TableOptions(
-                            RESTORE_GRACE_SECONDS,
-                            table.options().defaultTtlSeconds(),
-                            marker.formatComment(0, table.timestampFloorMicros()))));
+            return List.of();
         }
-        if (!table.columnDrops().isEmpty()) {
-            changes.add(new SchemaChange.InheritDeletions(
-                    table.keyspace(), table.name(), Long.MIN_VALUE, table.columnDrops()));
-        }
-        return changes;
+        return List.of(new SchemaChange.CreateTable(
+                table.keyspace(),
+                table.name(),
+                table.columns().stream()
+                        .map(column -> new SchemaChange.ColumnDefinition(
+                                column.name(), column.kind(), column.type(), column.isDescending()))
+                        .toList(),
+                new TableOptions(
+                        RESTORE_GRACE_SECONDS,
+                        table.options().defaultTtlSeconds(),
+                        new RestoreMarker(snapshotId, table).formatComment(0))));
     }
 
-    private RoleChange defineRole(Role role) {
-        var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser());
+    /** If a role and its rights cannot be one change, a marker takes the place of its password until it has them. */
+    private List<RoleChange> defineRole(Role role) {
+        String marker = new Credentials("incomplete restore of snapshot " + snapshotId, false).encode();
+        var existing = metadata.getRole(role.name());
         List<Grant> grants = role.grants().stream().filter(this::canGrant).toList();
-        if (grants.isEmpty()) {
-            return creation;
+        var changes = new ArrayList<RoleChange>();
+        if (existing == null) {
+            var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser());
+            if (grants.isEmpty() || hasAllChanges(metadata)) {
+                return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithRights(creation, grants));
+            }
+            changes.add(new RoleChange.CreateRole(role.name(), marker, role.isSuperuser()));
+        } else if (!marker.equals(existing.passwordHash())) {
+            return List.of();
         }
-        requireExactRestoreVersion("the rights of role " + role.name());
-        return new RoleChange.CreateRoleWithRights(creation, grants);
+        changes.add(new RoleChange.GrantRights(role.name(), grants));
+        changes.add(new RoleChange.AlterRole(
+                role.name(), Credentials.decode(role.passwordHash()).encode(), null, marker));
+        return changes;
     }
 
     private boolean canGrant(Grant grant) {
@@ -166,14 +171,6 @@ final class RestorePlan {
         return name == null
                 || metadata.getKeyspace(name) != null
                 || catalog.keyspaces().stream().map(Keyspace::name).anyMatch(name::equals);
-    }
-
-    private void requireExactRestoreVersion(String subject) {
-        if (metadata.getProtocolVersion() < EXACT_RESTORE_VERSION) {
-            throw new SnapshotException("restoring " + subject + " needs protocol version " + EXACT_RESTORE_VERSION
-                    + ", and the cluster uses " + metadata.getProtocolVersion()
-                    + "; upgrade every node, and remove cluster.max_protocol_version");
-        }
     }
 
     private List<String> listWarnings() {
@@ -186,6 +183,14 @@ final class RestorePlan {
                 warnings.add("Keyspace " + keyspace.name() + " has replication factor " + factor + " and nodeCount="
                         + nodeCount + ", so QUORUM fails until you add nodes or lower the factor");
             }
+        }
+        if (!hasAllChanges(metadata)
+                && catalog.tables().stream()
+                        .anyMatch(table -> !DeferredDeletions.of(table).isEmpty())) {
+            warnings.add(
+                    "Until the cluster uses protocol version " + EXACT_RESTORE_VERSION
+                            + ", the tables' comments say which old"
+                            + " timestamps they refuse, and only upgraded nodes refuse them. Replay no old writes through other nodes");
         }
         for (Role role : catalog.roles()) {
             var target = metadata.getRole(role.name());
@@ -207,13 +212,25 @@ final class RestorePlan {
     }
 
     private OptionalInt findProgress(Table table) {
-        return exists(table) ? marker.parseComment(requireTable(table).options().comment()) : OptionalInt.empty();
+        return exists(table)
+                ? new RestoreMarker(snapshotId, table).parseComment(getComment(table))
+                : OptionalInt.empty();
+    }
+
+    private boolean hasFinalMarker(Table table) {
+        return getComment(table).equals(new RestoreMarker(snapshotId, table).formatFinalComment(catalog.tables()));
+    }
+
+    private String getComment(Table table) {
+        return requireTable(table).options().comment();
     }
 
     private int requireProgress(Table table) {
         int restoredRangeCount = findProgress(table)
                 .orElseThrow(() -> new SnapshotException("table " + table.getQualifiedName()
-                        + " already exists, and restoring into it could undo its deletes."
+                        + (RestoreMarker.isMarker(getComment(table))
+                                ? " has an incomplete restore of another snapshot, keyspace or release."
+                                : " already exists, and restoring into it could undo its deletes.")
                         + " Restore under another keyspace name with --rename, or drop the table first"));
         if (wasTruncated(requireTable(table), metadata)) {
             throw new SnapshotException("table " + table.getQualifiedName()

@@ -105,7 +105,9 @@ public final class RestoreService {
     }
 
     public CompletableFuture<Void> recordProgress(ProgressRequest request) {
-        return proposeInOrder(List.of(markTable(request.target(), request.restoredRangeCount())));
+        RestoreTarget target = request.target();
+        return proposeInOrder(
+                List.of(markTable(target, createMarker(target).formatComment(request.restoredRangeCount()))));
     }
 
     /**
@@ -118,7 +120,10 @@ public final class RestoreService {
                     .filter(target -> isMarked(target, requireTable(target, metadata)))
                     .toList();
             var proposals = new ArrayList<Proposal>();
-            targets.forEach(target -> proposals.add(markTable(target, RestoreProgress.ALL_RANGES)));
+            List<Table> selection =
+                    request.targets().stream().map(RestoreTarget::table).toList();
+            targets.forEach(target ->
+                    proposals.add(markTable(target, createMarker(target).formatFinalComment(selection))));
             targets.forEach(target -> proposals.addAll(completeTable(target, metadata)));
             return proposeInOrder(proposals);
         });
@@ -127,25 +132,29 @@ public final class RestoreService {
     private static List<Proposal> completeTable(RestoreTarget target, ClusterMetadata metadata) {
         Table table = target.table();
         var changes = new ArrayList<SchemaChange>();
-        if (table.timestampFloorMicros() != Long.MIN_VALUE
-                && !RestorePlan.wasTruncated(requireTable(target, metadata), metadata)) {
-            changes.add(new SchemaChange.InheritDeletions(
-                    table.keyspace(), table.name(), table.timestampFloorMicros(), List.of()));
+        var deletions = DeferredDeletions.of(table);
+        String comment = table.options().comment();
+        if (!RestorePlan.hasAllChanges(metadata)) {
+            comment = deletions.appendSuffix(comment);
+        } else if (!deletions.isEmpty()) {
+            changes.add(deletions.createChange(table.keyspace(), requireTable(target, metadata), metadata));
         }
         changes.add(new SchemaChange.AlterTableOptions(
                 table.keyspace(),
                 table.name(),
                 table.options().gcGraceSeconds(),
                 null,
-                table.options().comment(),
+                comment,
                 table.options().isInImportMode()));
         return changes.stream().map(change -> changeTarget(target, change)).toList();
     }
 
-    private static Proposal markTable(RestoreTarget target, int restoredRangeCount) {
+    private static RestoreMarker createMarker(RestoreTarget target) {
+        return new RestoreMarker(target.snapshotId(), target.table());
+    }
+
+    private static Proposal markTable(RestoreTarget target, String comment) {
         Table table = target.table();
-        String comment =
-                new RestoreMarker(target.snapshotId()).formatComment(restoredRangeCount, table.timestampFloorMicros());
         return changeTarget(
                 target, new SchemaChange.AlterTableOptions(table.keyspace(), table.name(), null, null, comment));
     }
@@ -162,9 +171,7 @@ public final class RestoreService {
     }
 
     private static boolean isMarked(RestoreTarget target, TableMetadata table) {
-        return new RestoreMarker(target.snapshotId())
-                .parseComment(table.options().comment())
-                .isPresent();
+        return createMarker(target).parseComment(table.options().comment()).isPresent();
     }
 
     private static TableMetadata requireMarkedTable(RestoreTarget target, ClusterMetadata metadata) {

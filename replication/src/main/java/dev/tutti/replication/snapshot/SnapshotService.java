@@ -5,6 +5,7 @@ import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
@@ -32,6 +33,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,14 +97,7 @@ public final class SnapshotService {
                             .toList();
             keyspaces.add(new Keyspace(keyspace.name(), keyspace.replication(), types));
             for (TableMetadata table : metadata.getTables(keyspace.id())) {
-                tables.add(new Table(
-                        table.id(),
-                        keyspace.name(),
-                        table.name(),
-                        table.columns(),
-                        table.options(),
-                        table.columnDrops(),
-                        table.gracePolicy().getRefusalHorizonMicros(nowMicros)));
+                tables.add(describeTable(keyspace.name(), table, metadata, nowMicros));
             }
         }
         List<Role> roles = metadata.getRoles().stream()
@@ -112,6 +107,29 @@ public final class SnapshotService {
                 metadata.getIdentity().id().toString(),
                 metadata.getRangeCount(),
                 new Catalog(tables, keyspaces, roles));
+    }
+
+    private static Table describeTable(
+            String keyspaceName, TableMetadata table, ClusterMetadata metadata, long nowMicros) {
+        TableOptions options = table.options();
+        var deferred = DeferredDeletions.parseComment(options.comment()).createChange(keyspaceName, table, metadata);
+        return new Table(
+                table.id(),
+                keyspaceName,
+                table.name(),
+                table.columns(),
+                new TableOptions(
+                        options.gcGraceSeconds(),
+                        options.defaultTtlSeconds(),
+                        DeferredDeletions.removeSuffix(options.comment()),
+                        options.isInImportMode()),
+                Stream.concat(
+                                table.columnDrops().stream(),
+                                deferred.columnDrops().stream()
+                                        .filter(drop ->
+                                                table.findDrop(drop.name()).isEmpty()))
+                        .toList(),
+                Math.max(table.gracePolicy().getRefusalHorizonMicros(nowMicros), deferred.timestampFloorMicros()));
     }
 
     public CompletableFuture<Plan> createPlan(PlanRequest request) {

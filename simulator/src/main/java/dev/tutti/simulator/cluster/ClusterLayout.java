@@ -27,6 +27,10 @@ public record ClusterLayout(
         return withSettings(settings.cluster().withTimedDiskProofs(true), settings.convergence());
     }
 
+    public ClusterLayout withMaxProtocolVersion(int version) {
+        return withSettings(settings.cluster().withMaxProtocolVersion(version), settings.convergence());
+    }
+
     private ClusterLayout withSettings(ClusterSettings cluster, ConvergenceSettings convergence) {
         return new ClusterLayout(
                 nodeCount,

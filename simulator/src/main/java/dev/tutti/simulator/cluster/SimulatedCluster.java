@@ -51,7 +51,7 @@ public final class SimulatedCluster {
     private static final int SEED_COUNT = 3;
 
     private final Simulation simulation;
-    private final ClusterLayout layout;
+    private ClusterLayout layout;
     private final RandomGenerator random;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final MetadataAgreement agreement = new MetadataAgreement();
@@ -244,6 +244,11 @@ public final class SimulatedCluster {
         return listNodes(seed -> latestMetadata == null || seed.findMember() != null).stream()
                 .limit(SEED_COUNT)
                 .toList();
+    }
+
+    /** Applies to each node from its next start. */
+    public void setMaxProtocolVersion(int version) {
+        layout = layout.withMaxProtocolVersion(version);
     }
 
     NodeSettings createSettings(SimulatedNode node, List<SimulatedNode> seedNodes, @Nullable String replacedAddress) {

@@ -17,6 +17,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.snapshot.DeferredDeletions;
 import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.RestoreMarker;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
@@ -26,6 +27,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.replication.snapshot.SnapshotProtocol.UserType;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -34,6 +36,7 @@ import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.workload.Workload;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -81,10 +84,11 @@ class RestoreTest {
         Capture capture = driver.saveParts();
         RestoreProgress progress = driver.beginRestore();
         RestoreTarget target = progress.targets().getFirst();
-        assertThat(RestoreMarker.parseTimestampFloor(scenario.cluster
-                        .getTable(FIRST_RESTORED_TABLE)
-                        .options()
-                        .comment()))
+        assertThat(DeferredDeletions.parseComment(scenario.cluster
+                                .getTable(FIRST_RESTORED_TABLE)
+                                .options()
+                                .comment())
+                        .timestampFloorMicros())
                 .isGreaterThanOrEqualTo(timestamp);
 
         driver.importParts(capture, target);
@@ -103,8 +107,13 @@ class RestoreTest {
         String name = SimulatedCluster.TABLES.getFirst();
         dropAndAddColumn(name, "second");
 
-        new SnapshotDriver(scenario, saver).beginRestore();
+        RestoreProgress progress = new SnapshotDriver(scenario, saver).beginRestore();
+        String marker =
+                scenario.cluster.getTable(FIRST_RESTORED_TABLE).options().comment();
+        scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
 
+        assertThat(DeferredDeletions.parseComment(marker).columnDrops())
+                .isEqualTo(scenario.cluster.getTable(name).columnDrops());
         assertThat(scenario.cluster.getTable(FIRST_RESTORED_TABLE).columnDrops())
                 .hasSize(1)
                 .isEqualTo(scenario.cluster.getTable(name).columnDrops());
@@ -224,6 +233,49 @@ class RestoreTest {
         scenario.simulation.getNetwork().heal();
         scenario.converge();
         assertThat(driver.beginRestore().targets()).isNotEmpty();
+    }
+
+    @Test
+    void continuesNoRestoreOfAnotherSourceTable() {
+        var driver = new SnapshotDriver(scenario, saver);
+        driver.beginRestore();
+        Table other = driver.catalog.tables().get(1).withName(KEYSPACE, FIRST_RESTORED_TABLE);
+
+        assertThat(driver.awaitFailure(startRestore(new Catalog(List.of(other), List.of(), List.of()))))
+                .hasMessageContaining("incomplete restore of another");
+    }
+
+    /** That release restored no tombstones, and its marker does not say which table it read. */
+    @Test
+    void continuesNoRestoreOfB18cc03() {
+        var driver = new SnapshotDriver(scenario, saver);
+        driver.beginRestore();
+        setComment(FIRST_RESTORED_TABLE, "incomplete restore of snapshot 1, 2 ranges written");
+
+        assertThatThrownBy(driver::beginRestore).hasMessageContaining("incomplete restore of another");
+    }
+
+    @Test
+    void continuesInterruptedCompletionOnlyForTheSameTables() {
+        var driver = new SnapshotDriver(scenario, saver);
+        var comments = new ArrayList<String>();
+        RestoreProgress progress = driver.beginRestore();
+        scenario.cluster.addMetadataObserver(metadata -> comments.add(
+                metadata.getTable(KEYSPACE, FIRST_RESTORED_TABLE).options().comment()));
+        scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
+        setComment(
+                FIRST_RESTORED_TABLE,
+                comments.stream().filter(RestoreMarker::isMarker).toList().getLast());
+        List<Table> withLiveTable = List.of(
+                progress.targets().getFirst().table(), driver.catalog.tables().get(1));
+
+        assertThat(driver.awaitFailure(startRestore(new Catalog(withLiveTable, List.of(), List.of()))))
+                .hasMessageContaining("already exists");
+        assertThat(driver.beginRestore().restoredRangeCounts().values()).containsOnly(RestoreProgress.ALL_RANGES);
+    }
+
+    private void setComment(String table, String comment) {
+        scenario.cluster.apply(new SchemaChange.AlterTableOptions(KEYSPACE, table, null, null, comment));
     }
 
     private CompletableFuture<RestoreProgress> startRestore(Catalog catalog) {
