@@ -29,6 +29,8 @@ returned two rows where `c0 = -1` with the same bounds returned four. Tutti does
 them, and the generator avoids them or the comparison skips them. About 0.4% of statements are skipped, for example
 because Cassandra answers with an internal error.
 
+With filters, it also matched deleted elements of a static collection in `CONTAINS`, and ignored inverted token bounds beside an equality on the key.
+
 ## Runs
 
 | Tutti | Seeds | Statements | Errors among them | Rows | Differences |

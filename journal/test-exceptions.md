@@ -17,4 +17,4 @@ A model that had not written these tests went through each check that had been d
 | The gocql scenario repeats requests after a kill | Right: gocql has no default retry policy. Only errors are repeated; a wrong answer fails at once |
 | Tests of stale nodes and of timed proofs now set a switch | The default refuses the change or the quorum that they need. `SilentMemberTest`, `StaleSchemaTest`, `RolledBackSealTest` and the `ByDefault` cases of `DiskProofTest` are their twins |
 | Two recorded histories passed only after their clocks or their checker were corrected | They cannot be recorded again without the machines. Later histories were recorded on one machine, with one clock |
-| The differential test needs a running Cassandra, and generates no expiry and no filter | Unchanged. Expiry and filters are compared with models instead |
+| The differential test needs a running Cassandra, and generates no expiry and no filter | It now generates filters. They showed two [defects of Cassandra](cql-differential-test.md), and none of Tutti. Expiry is compared with the simulator's model instead |

@@ -125,6 +125,10 @@ class CassandraDifferentialTest {
             skippedCount++;
             return Optional.empty();
         }
+        if (isDocumentedDifference(statement, expected, actual)) {
+            skippedCount++;
+            return Optional.empty();
+        }
         statementCount++;
         errorCount += expected.errorMessage().isEmpty() ? 0 : 1;
         rowCount +=
@@ -132,6 +136,15 @@ class CassandraDifferentialTest {
         return expected.lines().equals(actual.lines())
                 ? Optional.empty()
                 : Optional.of(statement + "\n  Cassandra: " + expected + "\n  Tutti:     " + actual);
+    }
+
+    /** Cassandra wraps a time that no timeuuid has, and takes the largest page size for paging if it aggregates. */
+    private static boolean isDocumentedDifference(GeneratedStatement statement, Outcome expected, Outcome actual) {
+        return statement.text().startsWith("SELECT")
+                && (actual.errorMessage().contains("outside the range of a timeuuid")
+                        || (statement.pageSize() == 0
+                                && statement.text().contains("count(*)")
+                                && expected.errorMessage().startsWith("Cannot page queries with both ORDER BY")));
     }
 
     private static boolean isEmptyKeyUnnoticed(GeneratedStatement statement, Outcome expected, Outcome actual) {

@@ -155,7 +155,13 @@ final class StatementGenerator {
         int equalityCount = isDistinct || isChosen(50)
                 ? 0
                 : random.nextInt(table.clustering().size() + 1);
-        text += isScan ? generateTokenWhere() : generateWhere(equalityCount, isChosen(isDistinct ? 5 : 50));
+        String where = isScan ? generateTokenWhere() : generateWhere(equalityCount, isChosen(isDistinct ? 5 : 50));
+        boolean isFiltered = isChosen(30);
+        text += where;
+        if (isFiltered) {
+            text += (where.isEmpty() ? " WHERE " : " AND ")
+                    + String.join(" AND ", repeat(1, 2, () -> generateFilter(isScan, isScan && !where.isEmpty())));
+        }
         if (!table.clustering().isEmpty() && isChosen(isScan ? 3 : 35)) {
             boolean isReversed = isChosen(70);
             int firstIndex = isChosen(20) ? random.nextInt(table.clustering().size()) : 0;
@@ -168,7 +174,33 @@ final class StatementGenerator {
         }
         return text
                 + (isChosen(15) ? " PER PARTITION LIMIT " + generateLimit() : "")
-                + (isChosen(30) ? " LIMIT " + generateLimit() : "");
+                + (isChosen(30) ? " LIMIT " + generateLimit() : "")
+                + (isFiltered ? " ALLOW FILTERING" : "");
+    }
+
+    /** Avoids two defects of Cassandra: it matches deleted elements of static collections, and ignores inverted token bounds beside a key. */
+    private String generateFilter(boolean isScan, boolean hasTokenBounds) {
+        Column column = pick((isScan || isChosen(20) ? table.getAllColumns() : table.getCellColumns())
+                .stream()
+                        .filter(candidate -> !table.statics().contains(candidate)
+                                || candidate.type().parameters().isEmpty())
+                        .filter(candidate ->
+                                !hasTokenBounds || !table.partitionKey().contains(candidate))
+                        .toList());
+        List<ValueType> parameters = column.type().parameters();
+        if (!parameters.isEmpty() && isChosen(97)) {
+            return switch (random.nextInt(parameters.size() == 1 ? 1 : 3)) {
+                case 0 -> column + " CONTAINS " + bindKey(parameters.getLast().generate(random));
+                case 1 ->
+                    column + " CONTAINS KEY " + bindKey(parameters.getFirst().generate(random));
+                default ->
+                    column + "[" + bindKey(parameters.getFirst().generate(random)) + "] = "
+                            + bindKey(parameters.getLast().generate(random));
+            };
+        }
+        String value =
+                column.keyLiterals().isEmpty() ? bindKey(column.type().generate(random)) : generateKeyValue(column);
+        return column + pick(List.of(" = ", " < ", " <= ", " > ", " >= ")) + value;
     }
 
     private String generateLimit() {
