@@ -9,12 +9,12 @@ period below that watermark.
 
 **Fix.** Expiry is judged by the expiry horizon: the lower of the shard's seal and the wall time, minus the grace period. Below it, a cell
 is purged like a tombstone, by its stamp and timestamp. While the watermark forbids that, compaction empties its value. The cell keeps
-its timestamp and expiry, so it still hides older values on a replica that missed it. File summaries count the remaining values, so a
+its timestamp, [but not its expiry](bug-emptied-cell-revived.md), so it still hides older values on a replica that missed it. File summaries count the remaining values, so a
 file is not rewritten for them twice. The audit leaves such cells out, and a [full replica accepts them](bug-full-disk-missed-deletes.md).
 
 **Rejected.** Turning the cell into a tombstone, which would beat a live cell with an equal timestamp and a later expiry.
 
 **Cost.** One more pass over each compacted row's atoms. Keys and headers stay until the watermark advances. While only one replica has
-emptied a value, a repair may copy it back, expired. If most clocks then fall back by more than the grace period, an emptied cell reads as a zero-length value until they are corrected.
+emptied a value, a repair may copy it back, expired.
 
 **Tests.** `FullDiskRecoveryTest.dropsExpiredValue...` and `purgesExpiredCell...`; `StorageFaultTest.dropsExpiredValue...`.

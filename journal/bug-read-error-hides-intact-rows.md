@@ -10,9 +10,7 @@ the next scan blamed the next one.
 
 **Fix.** After an error the block is read by itself, sector by sector with three attempts each (`SalvagingReader`), and its checksum decides. `tutti
 trust-disk` reads recorded blocks once more and serves those that are intact. So that this undoes no delete, a hidden partition counts as present
-when compaction asks whether a tombstone may be purged; records of earlier releases lack that protection and stay hidden. A block that a compaction
-has dropped in the meantime is lost: storage does not know whether another copy exists, and holding compaction back would stall every node that has
-one bad sector.
+when compaction asks whether a tombstone may be purged; records of earlier releases lack that protection and stay hidden. [Compaction waits](bug-compaction-drops-readable-block.md) until then.
 
 **Cost.** Tombstones of the partitions of a damaged block stay until that block is compacted away.
 

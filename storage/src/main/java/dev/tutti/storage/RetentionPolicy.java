@@ -28,6 +28,11 @@ public interface RetentionPolicy {
         }
     };
 
+    /** Returns whether a range is not whole, so that a damaged block which may be readable later must be kept. */
+    default boolean hasIncompleteRanges() {
+        return false;
+    }
+
     /** Returns true only for a table known to be dropped, never for one that is not known yet. */
     boolean isTableDropped(int tableId);
 

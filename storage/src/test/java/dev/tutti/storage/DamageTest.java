@@ -24,6 +24,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -295,6 +296,27 @@ class DamageTest {
         assertThat(MUTATIONS)
                 .allMatch(mutation -> fixture.readTimestamps(mutation.key()).size() == 1);
         fixture.restartAfterPowerLoss();
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4, 8})
+    void keepsBlockThatIsRecoveredDuringCompaction(int stepCount) throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failReads(file, 10, Integer.MAX_VALUE);
+        while (catchThrowable(fixture::scanAll) instanceof StorageException) {
+            fixture.simulation.runUntil(() -> fixture.engine.getDamage() != null);
+            fixture.await(fixture.engine.acknowledgeDamage(fixture.engine.getDamage()));
+        }
+        fixture.disk.failReads(file, 0, 0);
+        var compaction = fixture.engine.compact().handle((_, _) -> true);
+        var remainingCount = new AtomicInteger(stepCount);
+        fixture.simulation.runUntil(() -> remainingCount.getAndDecrement() == 0);
+
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+        fixture.await(compaction);
+
         assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
     }
 

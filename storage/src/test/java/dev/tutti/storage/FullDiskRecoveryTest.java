@@ -12,8 +12,11 @@ import static dev.tutti.storage.TestMutations.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowMerger;
 import java.time.Duration;
@@ -111,12 +114,26 @@ class FullDiskRecoveryTest {
 
         fixture.write(createInsert(KEY, 0, 10));
         assertThat(fixture.scanAll().get(KEY))
-                .isEqualTo(createExpiringInsert(EXPIRY_SECONDS, Bytes.EMPTY).rows());
+                .isEqualTo(
+                        createExpiringInsert(Atoms.EARLIEST_EXPIRY, Bytes.EMPTY).rows());
 
         Mutation laterExpiry = createExpiringInsert(EXPIRY_SECONDS + 1, createValue());
         fixture.write(laterExpiry);
         fixture.await(fixture.engine.compact());
         assertThat(fixture.scanAll().get(KEY)).isEqualTo(laterExpiry.rows());
+    }
+
+    @Test
+    void keepsEmptiedCellDeadIfClocksStepBack() throws StorageException {
+        fixture.write(createExpiringInsert(EXPIRY_SECONDS, createValue()));
+        fixture.policy = createPolicy(RetentionPolicy.NONE, EXPIRY_MICROS);
+        fixture.await(fixture.engine.compact());
+
+        RowCursor row = new RowCursor().reset(fixture.scanAll().get(KEY));
+        assertThat(row.next()).isTrue();
+        for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
+            assertThat(atom.isLive(EXPIRY_SECONDS - 1)).isFalse();
+        }
     }
 
     @ParameterizedTest

@@ -32,6 +32,9 @@ public final class Atoms {
     /** The expiry of an atom that is not expiring. */
     public static final long NO_EXPIRY = 0;
 
+    /** The expiry of a cell that has lost its value, so that no clock makes it live again. */
+    public static final long EARLIEST_EXPIRY = 1;
+
     static final int KIND_MASK = 0x03;
     static final int HAS_PATH = 0x04;
     static final int HAS_TIMES = 0x08;

@@ -117,6 +117,22 @@ public final class RowListWriter {
         }
     }
 
+    /** Appends the current atom, an expiring cell, without its value and with {@link Atoms#EARLIEST_EXPIRY}. */
+    public void copyAsExpired(AtomCursor atom) {
+        if (writeHeader(
+                AtomKind.EXPIRING,
+                atom.columnId(),
+                atom.hasPath(),
+                atom.timestamp(),
+                atom.stamp(),
+                Atoms.EARLIEST_EXPIRY)) {
+            if (atom.hasPath()) {
+                output.writeSizedBytes(atom.array(), atom.pathOffset(), atom.pathLength());
+            }
+            output.writeSizedBytes(atom.array(), atom.valueOffset(), 0);
+        }
+    }
+
     /**
      * Appends array[start, end), which in its own body follows the atom that was appended last.
      *

@@ -1,6 +1,8 @@
 package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
@@ -99,6 +101,30 @@ class StorageFaultTest {
         assertThat(listFiles("quarantined-")).hasSize(isQuarantined ? 1 : 0);
         assertThat(listFiles("data-").contains(file)).isNotEqualTo(isQuarantined);
         scenario.requireAllCopies(key, 1);
+    }
+
+    @Test
+    void keepsUnreadableBlockOfOnlyCopyUntilTrustDisk() {
+        var single = new Scenario(1, 1, 1);
+        SimulatedNode owner = single.getNode(0);
+        SimulatedDisk ownerDisk = owner.getMachine().getDisk();
+        single.writeToAll(key, single.createValue(0, 1));
+        single.flush(owner);
+        Path file = ownerDisk.createImage().files().keySet().stream()
+                .filter(path -> path.toString().endsWith(".sst"))
+                .findFirst()
+                .orElseThrow();
+        ownerDisk.failAllReads(file);
+        assertThatThrownBy(() -> single.compact(owner)).hasMessageContaining("unreadable");
+        ownerDisk.failReads(file, 0, 0);
+        single.simulation.runFor(Duration.ofSeconds(10));
+
+        var _ = catchThrowable(() -> single.compact(owner));
+        single.simulation.await(owner.getDataNode().overrideReadReadiness());
+        single.simulation.runFor(Duration.ofSeconds(10));
+        single.compact(owner);
+
+        single.requireAllCopies(key, 1);
     }
 
     @Test

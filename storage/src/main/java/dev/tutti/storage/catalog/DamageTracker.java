@@ -37,6 +37,7 @@ public final class DamageTracker {
     private @Nullable DamageReport report;
     private BitSet ranges;
     private long lastSequence;
+    private int runningRecoveryCount;
 
     public DamageTracker(Catalog catalog, int rangeCount, @Nullable DamageReport report) {
         this.catalog = catalog;
@@ -126,13 +127,20 @@ public final class DamageTracker {
      */
     public CompletableFuture<?> recoverBlocks(StorageTasks tasks, Consumer<BitSet> invalidateCaches) {
         List<LiveFile> files = catalog.pin(catalog.getView().files().listAll().stream()
-                .filter(source -> source.getDamagedBlocks().stream().anyMatch(DamagedBlock::isRecoverable))
+                .filter(LiveFile::hasRecoverableBlocks)
                 .toList());
+        runningRecoveryCount++;
         return Futures.collect(files.stream()
-                .map(source -> tasks.runNow(WorkClass.READ, () -> findIntactBlocks(source))
-                        .thenCompose(blocks -> showBlocks(source, blocks, invalidateCaches))
-                        .whenComplete((_, _) -> catalog.unpin(List.of(source))))
-                .toList());
+                        .map(source -> tasks.runNow(WorkClass.READ, () -> findIntactBlocks(source))
+                                .thenCompose(blocks -> showBlocks(source, blocks, invalidateCaches))
+                                .whenComplete((_, _) -> catalog.unpin(List.of(source))))
+                        .toList())
+                .whenComplete((_, _) -> runningRecoveryCount--);
+    }
+
+    /** Returns whether a report is unacknowledged or {@link #recoverBlocks} is running, so that no block may be dropped. */
+    public boolean isUnresolved() {
+        return report != null || runningRecoveryCount > 0;
     }
 
     private static List<DamagedBlock> findIntactBlocks(LiveFile source) {

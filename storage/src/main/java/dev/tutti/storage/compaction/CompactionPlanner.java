@@ -271,13 +271,19 @@ public final class CompactionPlanner {
         }
         return RunTiers.selectInputs(
                 getFiles().listAll(),
-                isUrgent ? busyFileIds : collectUnavailableIds(),
+                isUrgent ? collectLockedIds() : collectUnavailableIds(),
                 settings.memtableBytes() / SMALL_RUNS_PER_MEMTABLE);
+    }
+
+    private Set<Long> collectLockedIds() {
+        var fileIds = new HashSet<>(busyFileIds);
+        fileIds.addAll(compactor.collectProtectedIds());
+        return fileIds;
     }
 
     /** Rewriting a linked file takes space and frees none, so less space would only cause more rewriting. */
     private Set<Long> collectUnavailableIds() {
-        var fileIds = new HashSet<>(busyFileIds);
+        Set<Long> fileIds = collectLockedIds();
         if (space.getLevel().isLimited()) {
             fileIds.addAll(linkedFileIds);
         }

@@ -22,6 +22,7 @@ import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
 import dev.tutti.storage.rows.MergedPartitions;
 import dev.tutti.storage.task.StorageTasks;
+import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +64,7 @@ public final class Compactor {
     private final Supplier<BitSet> stagedRanges;
     private final Supplier<CompletableFuture<Void>> writeBarrier;
     private Supplier<RetentionPolicy> policySource = () -> RetentionPolicy.RETAIN_ALL;
+    private boolean hasPolicySource;
     private long writtenBytes;
 
     /**
@@ -90,11 +92,35 @@ public final class Compactor {
 
     public void setPolicySource(Supplier<RetentionPolicy> source) {
         policySource = source;
+        hasPolicySource = true;
     }
 
     /** Returns what may be removed now, for estimates. */
     Retention captureRetention() {
         return new Retention(policySource.get(), stagedRanges.get());
+    }
+
+    /** Returns the files that must not be compacted yet, because that would drop blocks which may be readable later. */
+    Set<Long> collectProtectedIds() {
+        List<LiveFile> files = catalog.getView().files().listAll().stream()
+                .filter(LiveFile::hasRecoverableBlocks)
+                .toList();
+        return files.isEmpty()
+                        || (hasPolicySource
+                                && !damage.isUnresolved()
+                                && !policySource.get().hasIncompleteRanges())
+                ? Set.of()
+                : LiveFile.collectIds(files);
+    }
+
+    /** Returns whether the blocks that were hidden in input, which is from an earlier view, may be dropped now. */
+    private boolean mayDropHiddenBlocks(LiveFile input) {
+        long fileId = input.file().getId();
+        return !input.hasRecoverableBlocks()
+                || (!collectProtectedIds().contains(fileId)
+                        && catalog.getView().files().listAll().stream()
+                                .filter(current -> current.file().getId() == fileId)
+                                .allMatch(current -> current.getDamagedBlocks().containsAll(input.getDamagedBlocks())));
     }
 
     long getLastFileId() {
@@ -166,12 +192,12 @@ public final class Compactor {
             long discardSequence = view.discardSequence();
             RunWriter mainWriter =
                     new RunWriter(store, settings.rangeCount(), RunWriter.UNBOUNDED, chooseOptions(view.files()));
-            RewriteJob job =
-                    createJob(view, pinnedFiles.stream().filter(this::isInput).toList(), policy, mainWriter);
+            List<LiveFile> inputs = pinnedFiles.stream().filter(this::isInput).toList();
+            RewriteJob job = createJob(view, inputs, policy, mainWriter);
             var step = new CompletableFuture<Void>();
             catalog.retainDiscards(step);
             return job.run(tasks, kind)
-                    .thenCompose(outputs -> commit(outputs, mainWriter, job.getEnd(), discardSequence))
+                    .thenCompose(outputs -> commit(inputs, outputs, mainWriter, job.getEnd(), discardSequence))
                     .whenComplete((_, failure) -> {
                         if (failure != null && Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
                             damage.reportBlock(damagedBlock);
@@ -197,8 +223,21 @@ public final class Compactor {
         }
 
         private CompletableFuture<Boolean> commit(
-                List<SortedFile> outputs, RunWriter mainWriter, @Nullable KeyPosition end, long discardSequence) {
+                List<LiveFile> inputs,
+                List<SortedFile> outputs,
+                RunWriter mainWriter,
+                @Nullable KeyPosition end,
+                long discardSequence) {
             var mergedSpan = new KeySpan(remainingSpan.start(), Objects.requireNonNullElse(end, remainingSpan.end()));
+            for (LiveFile input : inputs) {
+                if (input.getSpans().stream().anyMatch(mergedSpan::overlaps) && !mayDropHiddenBlocks(input)) {
+                    outputs.forEach(output -> tasks.runCleanup(output::delete));
+                    return CompletableFuture.failedFuture(
+                            new IOException(
+                                    store.getPath(input.file().getId())
+                                            + " has damaged blocks that may be readable again; compact it after the rebuild or trust-disk"));
+                }
+            }
             remainingSpan = new KeySpan(mergedSpan.end(), remainingSpan.end());
             return catalog.edit(
                             outputs,

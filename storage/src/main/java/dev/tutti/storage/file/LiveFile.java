@@ -4,14 +4,12 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.KeySpan;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** A sorted file without the parts that the manifest hides. Immutable. */
 public final class LiveFile {
@@ -47,20 +45,23 @@ public final class LiveFile {
         this.ownedRanges = ownedRanges;
         this.discards = discards;
         this.damagedBlocks = damagedBlocks;
-        double[] spanBytes = new double[unmergedSpans.size()];
+        double bytes = 0;
+        // A file without spans is deleted, so no estimate decides this.
+        var visibleIndexes = new BitSet();
         for (TableSummary table : file.getSummary().tables()) {
             BitSet tableRanges = getRanges(table.tableId());
             ranges.or(tableRanges);
-            for (int index = 0; index < spanBytes.length; index++) {
-                spanBytes[index] += file.estimateStoredBytes(table.rowBytes())
-                        * TokenShare.estimate(file, table, unmergedSpans.get(index), tableRanges, file.getRanges());
+            for (int index = 0; index < unmergedSpans.size(); index++) {
+                KeySpan span = unmergedSpans.get(index);
+                if (TokenShare.overlaps(file, table, span, tableRanges)) {
+                    visibleIndexes.set(index);
+                    bytes += file.estimateStoredBytes(table.rowBytes())
+                            * TokenShare.estimate(file, table, span, tableRanges, file.getRanges());
+                }
             }
         }
-        spans = IntStream.range(0, spanBytes.length)
-                .filter(index -> spanBytes[index] > 0)
-                .mapToObj(unmergedSpans::get)
-                .toList();
-        liveBytes = (long) Math.ceil(Arrays.stream(spanBytes).sum());
+        spans = visibleIndexes.stream().mapToObj(unmergedSpans::get).toList();
+        liveBytes = (long) Math.ceil(bytes);
     }
 
     public static Set<Long> collectIds(List<LiveFile> files) {
@@ -179,6 +180,10 @@ public final class LiveFile {
 
     public boolean isHiddenByDamage(PartitionKey key) {
         return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.spans(key));
+    }
+
+    public boolean hasRecoverableBlocks() {
+        return damagedBlocks.stream().anyMatch(DamagedBlock::isRecoverable);
     }
 
     public List<DamagedBlock> getDamagedBlocks() {

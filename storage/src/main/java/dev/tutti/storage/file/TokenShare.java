@@ -25,6 +25,16 @@ final class TokenShare {
         return bytes == 0 ? 0 : Math.min(1, bytes / estimateBytes(file, extent, extent, allRanges));
     }
 
+    /** Returns whether the table's extent has a token in span and in ranges. Unlike an estimate, this is exact. */
+    static boolean overlaps(SortedFile file, TableSummary table, KeySpan span, BitSet ranges) {
+        if (!table.getExtent().overlaps(span)) {
+            return false;
+        }
+        KeySpan common = table.getExtent().intersect(span);
+        int range = ranges.nextSetBit(file.getRange(common.start().token()));
+        return range >= 0 && range <= file.getRange(common.getLastToken());
+    }
+
     private static double estimateBytes(SortedFile file, KeySpan extent, KeySpan span, BitSet ranges) {
         double tokenCount = countTokens(span, ranges, file.getRangeCount());
         if (tokenCount == 0) {

@@ -1,13 +1,14 @@
 package dev.tutti.storage.rows;
 
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 
 /**
- * Empties the values of expired cells. Unlike a tombstone, such a cell still loses to one with an equal timestamp and a later
- * expiry. A result is valid until the next call. Reusable; not thread-safe.
+ * Empties the values of expired cells, and backdates their expiry so that they stay dead if the clocks step back. Unlike a
+ * tombstone, such a cell loses to an expiring one with an equal timestamp. A result is valid until the next call. Reusable; not thread-safe.
  */
 public final class ExpiredValueFilter {
     private final AtomCursor atom = new AtomCursor();
@@ -25,7 +26,11 @@ public final class ExpiredValueFilter {
             writer.markFragment();
         }
         for (atom.reset(row); atom.next(); ) {
-            writer.copyAtom(atom, PurgeTime.isExpiredAt(atom, expiryHorizon) ? 0 : atom.valueLength());
+            if (PurgeTime.isExpiredAt(atom, expiryHorizon)) {
+                writer.copyAsExpired(atom);
+            } else {
+                writer.copyAtom(atom);
+            }
         }
         writer.endRow();
         filteredRow.reset(writer.output().array(), 0, writer.output().length()).next();
@@ -34,7 +39,7 @@ public final class ExpiredValueFilter {
 
     private boolean hasExpiredValue(RowCursor row, long expiryHorizon) {
         for (atom.reset(row); atom.next(); ) {
-            if (atom.valueLength() > 0 && PurgeTime.isExpiredAt(atom, expiryHorizon)) {
+            if (atom.expirySeconds() != Atoms.EARLIEST_EXPIRY && PurgeTime.isExpiredAt(atom, expiryHorizon)) {
                 return true;
             }
         }

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.storage.RetentionPolicy;
 import java.util.Arrays;
@@ -106,7 +107,9 @@ public final class PurgeRules {
             });
             watermarksByKeyspaceId.put(keyspace.keyspaceId, watermarks);
         }
-        return new Policy(adoptedMetadata, watermarksByKeyspaceId, Math.min(lastSeal, wallMicros));
+        boolean hasIncompleteRanges =
+                table.getReplicas().stream().anyMatch(replica -> replica.getPhase() != Phase.WHOLE);
+        return new Policy(adoptedMetadata, watermarksByKeyspaceId, Math.min(lastSeal, wallMicros), hasIncompleteRanges);
     }
 
     private long[] createStamps() {
@@ -119,7 +122,10 @@ public final class PurgeRules {
     private record KeyspaceWatermarks(long[] repaired, long[] purgeable) {}
 
     private record Policy(
-            ClusterMetadata metadata, Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId, long nowMicros)
+            ClusterMetadata metadata,
+            Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId,
+            long nowMicros,
+            boolean hasIncompleteRanges)
             implements RetentionPolicy {
         @Override
         public long getExpiryHorizon(int tableId) {
