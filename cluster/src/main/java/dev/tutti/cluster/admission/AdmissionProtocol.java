@@ -32,10 +32,13 @@ final class AdmissionProtocol {
         REFUSED
     }
 
-    /** @param snapshot encoded metadata in which the candidate is a member, if ADMITTED */
-    record AdmissionResponse(Verdict verdict, String reason, byte @Nullable [] snapshot) {
+    /**
+     * @param snapshot encoded metadata in which the candidate is a member, if ADMITTED
+     * @param wallMicros the wall time of a seed that is no member yet; 0 if omitted
+     */
+    record AdmissionResponse(Verdict verdict, String reason, byte @Nullable [] snapshot, long wallMicros) {
         static AdmissionResponse of(Verdict verdict, String reason) {
-            return new AdmissionResponse(verdict, reason, null);
+            return new AdmissionResponse(verdict, reason, null, 0);
         }
     }
 

@@ -127,7 +127,7 @@ public final class AdmissionService {
     }
 
     private AdmissionResponse createAdmission() {
-        return new AdmissionResponse(Verdict.ADMITTED, "", context.log().getEncodedHead());
+        return new AdmissionResponse(Verdict.ADMITTED, "", context.log().getEncodedHead(), 0);
     }
 
     private static AdmissionResponse explainFailure(Throwable failure) {

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,8 @@ final class SeedClient {
     private static final double MAX_RETRY_INTERVALS = 2;
     private static final double RETRY_GROWTH = 1.3;
 
+    private record ClockReading(long wallMicros, long receiptNanos) {}
+
     private final EventLoop loop;
     private final Rpc rpc;
     private final ClusterSettings settings;
@@ -41,6 +45,7 @@ final class SeedClient {
     private final List<String> otherSeeds;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final Map<String, String> loggedReasons = new HashMap<>();
+    private final Map<String, ClockReading> clockReadingsBySeed = new HashMap<>();
     private double retryIntervals = MIN_RETRY_INTERVALS;
 
     SeedClient(EventLoop loop, Rpc rpc, ClusterSettings settings, Candidate candidate, @Nullable UUID formerClusterId) {
@@ -60,8 +65,14 @@ final class SeedClient {
             return CompletableFuture.failedFuture(new MembershipException(
                     "the node has no metadata and must get it from a member; name another node in --seeds"));
         }
-        var ownAnswer = AdmissionResponse.of(isNewNode() ? Verdict.EMPTY : Verdict.RETRY, "it is not a member yet");
-        rpc.register(AdmissionProtocol.ADMIT, (_, _) -> CompletableFuture.completedFuture(ownAnswer));
+        Verdict ownVerdict = isNewNode() ? Verdict.EMPTY : Verdict.RETRY;
+        rpc.register(
+                AdmissionProtocol.ADMIT,
+                (_, _) -> CompletableFuture.completedFuture(new AdmissionResponse(
+                        ownVerdict,
+                        "it is not a member yet",
+                        null,
+                        loop.getClock().getWallMicros())));
         rpc.register(
                 AdmissionProtocol.CONFIRM_DISK,
                 (_, diskId) -> CompletableFuture.completedFuture(
@@ -94,6 +105,10 @@ final class SeedClient {
                         if (!response.reason().equals(loggedReasons.put(seed, response.reason()))) {
                             LOGGER.info("waiting for seed {}: {}", seed, response.reason());
                         }
+                        if (response.wallMicros() != 0) {
+                            long nowNanos = loop.getClock().getMonotonicNanos();
+                            clockReadingsBySeed.put(seed, new ClockReading(response.wallMicros(), nowNanos));
+                        }
                         askSeed(seedIndex + 1, areAllEmpty && response.verdict() == Verdict.EMPTY);
                     }
                 }));
@@ -117,8 +132,21 @@ final class SeedClient {
                 settings.dataCenter(),
                 settings.rangeCount(),
                 settings.minGraceSeconds(),
-                loop.getClock().getWallMicros());
+                computeMajorityWallMicros());
         return Cbor.encode(MetadataEditor.found(identity, request.candidate()).getSnapshot());
+    }
+
+    /** Returns the latest time that more than half of the seeds have reached. The cluster clock starts from it. */
+    private long computeMajorityWallMicros() {
+        long nowNanos = loop.getClock().getMonotonicNanos();
+        long[] sorted = LongStream.concat(
+                        LongStream.of(loop.getClock().getWallMicros()),
+                        clockReadingsBySeed.values().stream()
+                                .mapToLong(reading -> reading.wallMicros()
+                                        + TimeUnit.NANOSECONDS.toMicros(nowNanos - reading.receiptNanos())))
+                .sorted()
+                .toArray();
+        return sorted[(sorted.length - 1) / 2];
     }
 
     private long toNanos(double intervalCount) {

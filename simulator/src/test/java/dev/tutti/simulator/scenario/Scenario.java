@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -51,8 +52,14 @@ final class Scenario {
     }
 
     Scenario(long seed, ClusterLayout layout) {
+        this(seed, layout, _ -> {});
+    }
+
+    /** @param preparation runs before any node starts */
+    Scenario(long seed, ClusterLayout layout, Consumer<SimulatedCluster> preparation) {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, layout, new History(simulation));
+        preparation.accept(cluster);
         cluster.form();
         converge();
         areHintsPaused = true;

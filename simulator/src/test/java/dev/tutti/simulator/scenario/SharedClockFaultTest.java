@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
@@ -81,6 +82,22 @@ class SharedClockFaultTest {
             assertThat(outcome).isEqualTo(Outcome.REFUSED);
             scenario.simulation.runFor(Duration.ofSeconds(1));
         }
+    }
+
+    @Test
+    void takesNoClusterTimeFromWrongClockOfFounder() {
+        var scenario = new Scenario(1, Layouts.createFixedLayout(3, 3, 60), cluster -> {
+            List<SimulatedNode> founder = cluster.getNodes().subList(0, 1);
+            setClockError(founder, Duration.ofHours(8));
+            cluster.addMetadataObserver(metadata -> {
+                if (metadata.getNodes().size() == 3) {
+                    setClockError(founder, Duration.ZERO);
+                }
+            });
+        });
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+
+        requireWritesThroughEveryNode(scenario);
     }
 
     @Test
