@@ -7,6 +7,7 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Which rebuilds the operator's override ends. */
@@ -49,6 +50,26 @@ class TrustDiskTest {
 
         assertThat(countUnreadyRanges(replaced))
                 .isEqualTo(replaced.getMetadata().getRangeCount());
+    }
+
+    @Test
+    void confirmsRangesOfRebootedNodeWhileTheyPull() {
+        Scenario scenario = Scenario.createWithTimedProofs(false, 1, 3, 3);
+        SimulatedNode rebooted = scenario.getNode(0);
+        var pullCount = new AtomicInteger();
+        scenario.getNode(2).getMachine().losePower();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open")
+                        && message.sender().address().equals(rebooted.getAddress())
+                        && pullCount.incrementAndGet() > 0);
+        scenario.restart(rebooted);
+        pullCount.set(0);
+        scenario.simulation.runUntil(() -> pullCount.get() > 0);
+
+        trustDisk(scenario, rebooted);
+
+        assertThat(countUnreadyRanges(rebooted)).isZero();
     }
 
     @Test

@@ -89,11 +89,12 @@ public final class ReadinessRules {
      * @param requiredStamp see {@link #isConfirmedByAllPeers}
      */
     static boolean canOverride(RangeReplica replica, long requiredStamp) {
-        if (replica.isReady() || replica.getPhase() == Phase.FILLING || replica.isBusy()) {
+        if (replica.isReady() || replica.getPhase() == Phase.FILLING) {
             return false;
         }
         return replica.getPhase() == Phase.WHOLE
-                || replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp));
+                || (!replica.isBusy()
+                        && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp)));
     }
 
     /** A peer that is unreachable or has not reported on the range counts as a source: it may be a write's only holder. */
