@@ -95,7 +95,7 @@ public final class Layouts {
     }
 
     /** Returns a cluster with the production settings, apart from storage limits that let it fit one heap. */
-    static ClusterLayout createFleetLayout(int nodeCount) {
+    public static ClusterLayout createFleetLayout(int nodeCount) {
         var settings = new NodeSettings(
                 ClusterSettings.DEFAULT,
                 StorageSettings::createTiny,

@@ -33,6 +33,7 @@ public record ConvergenceSettings(
     private static final int LAG_TICKS = 20;
     private static final int STEP_RANGE_COUNT = 128;
     private static final int MAX_STEP_COUNT = 32;
+    private static final int FILL_START_STEP_FACTOR = 8;
     private static final int PEER_PULL_TIMEOUT_TICKS = 6;
     private static final int CONFIRMATION_TICKS = 6;
     private static final int VOUCHER_WINDOW_TICKS = 10;
@@ -75,6 +76,14 @@ public record ConvergenceSettings(
      */
     public int getStepRangeCount(int totalRangeCount) {
         return Math.min(Math.max(STEP_RANGE_COUNT, totalRangeCount / MAX_STEP_COUNT), transfer.maxRangeCount());
+    }
+
+    /**
+     * Returns the size of a step while requests wait for a fill to start. On a busy host, each step waits far longer
+     * for its turn than it runs.
+     */
+    public int getFillStartRangeCount() {
+        return FILL_START_STEP_FACTOR * transfer.maxRangeCount();
     }
 
     public long getTickNanos() {

@@ -90,11 +90,7 @@ final class ReplicaUpdater {
                 completion.complete(null);
                 return;
             }
-            int end = Math.min(
-                    start
-                            + context.settings()
-                                    .getStepRangeCount(table.getReplicas().size()),
-                    replicas.size());
+            int end = Math.min(start + table.getStepRangeCount(), replicas.size());
             List<RangeReplica> step = replicas.subList(start, end);
             updateReplicas(step);
             for (RangeReplica replica : step) {
@@ -121,8 +117,7 @@ final class ReplicaUpdater {
         ReplicaQueue changedReplicas = table.getChangedReplicas();
         if (!changedReplicas.isEmpty() && postponedStepCount < MAX_POSTPONED_STEP_COUNT) {
             postponedStepCount += isDispatchRequested ? 1 : 0;
-            updateReplicas(changedReplicas.removeOldest(
-                    context.settings().getStepRangeCount(table.getReplicas().size())));
+            updateReplicas(changedReplicas.removeOldest(table.getStepRangeCount()));
         } else if (isDispatchRequested) {
             postponedStepCount = 0;
             context.loop().runNamed("pull start", this::dispatchWork);

@@ -51,6 +51,7 @@ abstract class Attempt implements ReplicaResponder {
     final void activate() {
         id = coordinator.attempts.add(this);
         isActive = true;
+        request.recordAttempt(this);
     }
 
     /** Ends the attempt; later responses are ignored. */
@@ -116,6 +117,7 @@ abstract class Attempt implements ReplicaResponder {
     final void retryAtEpoch(int slot, long epoch) {
         recordRefusal(slot, ReplicaStatus.STALE_METADATA);
         deactivate();
+        request.enforceDeadline();
         var fetch = coordinator.shard.metadata().fetchEpoch(epoch, route.peers[slot].endpoint.address());
         coordinator.shard.loop().requireSuccess(fetch.thenRun(() -> request.retry(describeFailure())));
     }
@@ -133,7 +135,9 @@ abstract class Attempt implements ReplicaResponder {
     }
 
     final void expire() {
-        deactivate();
+        if (isActive) {
+            deactivate();
+        }
         Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
         int requiredCount = tally.requiredCount();
         int receivedCount = tally.count();

@@ -94,6 +94,7 @@ final class FetchAttempt extends ReadAttempt {
             mergeAnswers(coordinator.reconciler.get(), received, nowNanos);
             return;
         }
+        read.enforceDeadline();
         EventLoop loop = coordinator.shard.loop();
         loop.requireSuccess(loop.getMemory().callReserved(MemoryPool.SCRATCH, MERGE_COPY_COUNT * answerBytes, () -> {
             mergeAnswers(new Reconciler(), received, coordinator.shard.getMonotonicNanos());
@@ -105,19 +106,32 @@ final class FetchAttempt extends ReadAttempt {
         Reconciler.Merge merge = reconciler.merge(command, received);
         coordinator.counters.mismatchedReadCount++;
         int holderMask = 0;
+        int awaitingFillMask = 0;
         var missingRows = new byte[answers.length][];
         for (int slot = 0; slot < answers.length; slot++) {
             ReadResult answer = answers[slot];
             missingRows[slot] = answer == null ? merge.coveredRows() : reconciler.findMissingRows(answer, merge);
             if (answer != null && missingRows[slot].length == 0) {
                 holderMask |= 1 << slot;
+            } else if (answer != null && isLeftToFill(slot, missingRows[slot], merge)) {
+                awaitingFillMask |= 1 << slot;
             }
         }
-        if (isSatisfied(holderMask)) {
+        if (isSatisfied(holderMask | awaitingFillMask)) {
             finishRead(merge, nowNanos);
         } else {
-            new RepairAttempt(this, merge, missingRows, holderMask, nowNanos).start();
+            new RepairAttempt(this, merge, missingRows, holderMask, awaitingFillMask, nowNanos).start();
         }
+    }
+
+    /**
+     * Every current replica has the atoms up to the range watermark, so an incoming one gets them before the cutover,
+     * whichever sources it pulls. An undecided merge needs the repair for its next attempt.
+     */
+    private boolean isLeftToFill(int slot, byte[] missingRows, Reconciler.Merge merge) {
+        return route.isIncoming(slot)
+                && merge.isDecided()
+                && computeTimes(missingRows).maxStamp() <= route.watermarks[read.range];
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
@@ -41,6 +42,15 @@ abstract class ReadAttempt extends Attempt {
 
     /** Called once, after the attempt has ended because too many replicas refused. */
     abstract void abandon();
+
+    /** Returns whether the attempt has taken care of the awaited slot, so that no read is sent to it. */
+    boolean tryReplaceRead(int slot) {
+        return false;
+    }
+
+    final Mutation.Times computeTimes(byte[] rows) {
+        return new Mutation(command.key(), rows).computeTimes();
+    }
 
     final void start() {
         activate();
@@ -182,9 +192,12 @@ abstract class ReadAttempt extends Attempt {
     }
 
     private void ask(int slot, long nowNanos) {
-        ReplicaRead replicaRead = createRead(slot, (vouchedMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_VOUCHED);
         awaitedMask |= 1 << slot;
         slowMask &= ~(1 << slot);
+        if (tryReplaceRead(slot)) {
+            return;
+        }
+        ReplicaRead replicaRead = createRead(slot, (vouchedMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_VOUCHED);
         if (slot == route.localSlot) {
             coordinator.replica.read(route.fence, replicaRead, this);
             return;

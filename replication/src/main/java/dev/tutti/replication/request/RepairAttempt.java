@@ -1,6 +1,5 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.replica.ReplicaRead;
@@ -27,17 +26,28 @@ final class RepairAttempt extends ReadAttempt {
     /** Replicas that together expose the merged answer. */
     private final int sourceMask;
 
+    /** The replicas that answered the fetch. */
+    private final int fetchedMask;
+
     private final long fetchStartNanos;
 
     /** The awaited replicas that are pulling the partition. */
     private int pullingMask;
 
-    RepairAttempt(FetchAttempt fetch, Reconciler.Merge merge, byte[][] missingRows, int holderMask, long nowNanos) {
+    /** @param awaitingFillMask the replicas that lack only what their fill will bring */
+    RepairAttempt(
+            FetchAttempt fetch,
+            Reconciler.Merge merge,
+            byte[][] missingRows,
+            int holderMask,
+            int awaitingFillMask,
+            long nowNanos) {
         super(fetch.read, fetch.route, merge.coveredCommand(), fetch.aliveMask, nowNanos);
         this.merge = merge;
         this.missingRows = missingRows;
         sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.succeededMask;
-        succeededMask = holderMask;
+        succeededMask = holderMask | awaitingFillMask;
+        fetchedMask = fetch.succeededMask;
         fetchStartNanos = fetch.startNanos;
         vouchedMask = fetch.vouchedMask;
     }
@@ -52,13 +62,27 @@ final class RepairAttempt extends ReadAttempt {
                 missingRows[slot]);
     }
 
+    /** A filling replica that has just lacked an old atom would lack it again, and so would the other filling ones. */
+    @Override
+    boolean tryReplaceRead(int slot) {
+        boolean needsPull = route.isIncoming(slot)
+                && (fetchedMask & (1 << slot)) != 0
+                && !mayBeInFlight(computeTimes(missingRows[slot]).minStamp());
+        if (needsPull) {
+            pullPartition(slot);
+        }
+        return needsPull;
+    }
+
     @Override
     void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
         if (status == ReplicaStatus.SAME_HASH) {
             recordSuccess(slot);
             return;
         }
-        if (merge.isDecided() && (laggingMask & (1 << slot)) == 0 && mayBeInFlight(missingRows[slot])) {
+        if (merge.isDecided()
+                && (laggingMask & (1 << slot)) == 0
+                && mayBeInFlight(computeTimes(missingRows[slot]).maxStamp())) {
             laggingMask |= 1 << slot;
             askReplicas(coordinator.shard.getMonotonicNanos());
             return;
@@ -71,9 +95,8 @@ final class RepairAttempt extends ReadAttempt {
     }
 
     /** A replica that is behind on live writes would fall further behind by pulling them too. */
-    private boolean mayBeInFlight(byte[] rows) {
-        long ageMicros = coordinator.shard.cluster().getClock().getMicros()
-                - new Mutation(command.key(), rows).computeTimes().maxStamp();
+    private boolean mayBeInFlight(long stamp) {
+        long ageMicros = coordinator.shard.cluster().getClock().getMicros() - stamp;
         return ageMicros < TimeUnit.NANOSECONDS.toMicros(coordinator.timeoutNanos);
     }
 

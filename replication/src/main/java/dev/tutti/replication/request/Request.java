@@ -3,6 +3,8 @@ package dev.tutti.replication.request;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ abstract class Request<T> {
     private final PartitionKey key;
     private final long startNanos;
     private int attemptCount;
+    private @Nullable Attempt lastAttempt;
+    private @Nullable Cancellable deadlineTimer;
 
     /** Null once finished: a replica's read may retain this request for long, and must not retain its caller's rows. */
     private @Nullable RequestCallback<T> callback;
@@ -56,6 +60,32 @@ abstract class Request<T> {
         RequestFailure refusal = mayRetry && !isFinished() ? tryAttempt(nowNanos) : lastFailure;
         if (refusal != null) {
             fail(lastFailure.isOutcomeUnknown() ? lastFailure : refusal);
+        }
+    }
+
+    /** Makes attempt the one that the deadline ends. */
+    final void recordAttempt(Attempt attempt) {
+        if (attempt.startNanos != startNanos) {
+            enforceDeadline();
+        }
+        lastAttempt = isFinished() ? null : attempt;
+    }
+
+    /**
+     * Ends the request one timeout after its start. Call it once the request outlives its first attempt, whose own
+     * deadline is the same and needs no timer.
+     */
+    final void enforceDeadline() {
+        if (deadlineTimer == null && !isFinished()) {
+            long remainingNanos = startNanos + coordinator.timeoutNanos - coordinator.shard.getMonotonicNanos();
+            EventLoop loop = coordinator.shard.loop();
+            deadlineTimer = loop.schedule(Math.max(0, remainingNanos), () -> loop.runAfterBatch(this::expire));
+        }
+    }
+
+    private void expire() {
+        if (lastAttempt != null) {
+            lastAttempt.expire();
         }
     }
 
@@ -118,6 +148,10 @@ abstract class Request<T> {
         RequestCallback<T> recipient = callback;
         if (recipient != null) {
             callback = null;
+            lastAttempt = null;
+            if (deadlineTimer != null) {
+                deadlineTimer.cancel();
+            }
             coordinator.inFlightCount--;
         }
         return recipient;

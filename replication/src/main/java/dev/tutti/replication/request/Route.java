@@ -81,6 +81,11 @@ final class Route {
         return (forCurrent | forTarget) & ~mask;
     }
 
+    /** Returns whether the slot is a replica only after the move. */
+    boolean isIncoming(int slot) {
+        return (currentMask & (1 << slot)) == 0;
+    }
+
     /** Returns the replicas that stay through a move, each of which counts toward both quorums. */
     int getRetainedMask() {
         return currentMask & targetMask;

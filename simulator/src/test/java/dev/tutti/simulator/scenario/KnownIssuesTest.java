@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.core.runtime.MessageType;
-import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
@@ -17,6 +16,7 @@ import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -109,30 +109,28 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("duration of the read")
-    void endsRepairingReadWithinRequestTimeout() {
+    @ExpectedFailure("QUORUM writes beside three responsive replicas")
+    void acknowledgesQuorumWritesWhileTwoJoinersAreSlow() {
         var scenario = new Scenario(1, 3, 3);
-        Duration timeout = scenario.cluster.getLayout().settings().request().timeout();
-        PartitionKey key = scenario.createKey(0);
         scenario.pauseRepair();
-        scenario.writeOnlyTo(List.of(scenario.getNode(1)), key, scenario.createValue(0, 1));
-        SimulatedNetwork network = scenario.simulation.getNetwork();
-        network.setDropFilter(message -> {
-            if (!message.isLocal()
-                    && (message.type() == MessageType.READ_REQUEST || message.type() == MessageType.WRITE_REQUEST)) {
-                scenario.simulation.schedule(timeout.toNanos() * 3 / 4, () -> network.deliver(message));
-                return true;
-            }
-            return message.getRpcMethod().startsWith("round")
-                    || message.getRpcMethod().startsWith("hints.");
-        });
-        long startNanos = scenario.simulation.getNowNanos();
+        List<SimulatedNode> joiners = Stream.of(0, 1, 2)
+                .map(index -> scenario.cluster.addNode(scenario.getNode(index).getRack()))
+                .toList();
+        joiners.forEach(SimulatedNode::start);
+        scenario.simulation.runFor(SETTLE_TIME);
+        joiners.forEach(joiner -> joiner.getProcess().pause());
 
-        scenario.simulation.await(new Client(scenario.cluster, scenario.getNode(0), 0).read(key, ConsistencyLevel.ALL));
+        List<Outcome> outcomes = IntStream.range(0, 16)
+                .mapToObj(index -> scenario.write(
+                        scenario.getNode(0),
+                        ConsistencyLevel.QUORUM,
+                        scenario.createKey(index),
+                        scenario.createDelete(0)))
+                .toList();
 
-        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
-                .as("duration of the read")
-                .isLessThan(timeout.plus(timeout.dividedBy(4)));
+        assertThat(outcomes)
+                .as("QUORUM writes beside three responsive replicas")
+                .containsOnly(Outcome.ACKNOWLEDGED);
     }
 
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {

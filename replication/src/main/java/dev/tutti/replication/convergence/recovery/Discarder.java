@@ -12,11 +12,13 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.storage.DamageReport;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,8 +43,8 @@ public final class Discarder {
     private final Runnable progressListener;
     private final Set<RangeReplica> candidates = new LinkedHashSet<>();
 
-    /** What the requests to a replica in {@link ReplicaState#FILL_DISCARDING} wait for. */
-    private final Map<RangeReplica, CompletableFuture<Void>> discardEnds = new HashMap<>();
+    /** The requests that wait for a replica in {@link ReplicaState#FILL_DISCARDING}, in their order. */
+    private final Map<RangeReplica, Queue<CompletableFuture<Void>>> waitersByReplica = new HashMap<>();
 
     private boolean hasUnloggedDiscardEnd;
     private boolean isRunning;
@@ -162,13 +164,18 @@ public final class Discarder {
         if (replica == null || replica.getState() != ReplicaState.FILL_DISCARDING) {
             return CompletableFuture.completedFuture(null);
         }
-        return discardEnds.computeIfAbsent(replica, this::startWaiting).thenRunAsync(() -> {}, context.loop());
-    }
-
-    private CompletableFuture<Void> startWaiting(RangeReplica replica) {
-        context.loop()
-                .schedule(FILL_START_TIMEOUT_TICKS * context.settings().getTickNanos(), () -> releaseWaiters(replica));
-        return new CompletableFuture<>();
+        var waiter = new CompletableFuture<Void>();
+        Queue<CompletableFuture<Void>> waiters = waitersByReplica.computeIfAbsent(replica, _ -> new ArrayDeque<>());
+        waiters.add(waiter);
+        long timeoutNanos = FILL_START_TIMEOUT_TICKS * context.settings().getTickNanos();
+        var timeout = context.loop().schedule(timeoutNanos, () -> {
+            waiter.complete(null);
+            while (!waiters.isEmpty() && waiters.element().isDone()) {
+                waiters.remove();
+            }
+            waitersByReplica.computeIfPresent(replica, (_, remaining) -> remaining.isEmpty() ? null : remaining);
+        });
+        return waiter.thenRunAsync(timeout::cancel, context.loop());
     }
 
     private void finishDiscard(RangeReplica replica) {
@@ -178,9 +185,9 @@ public final class Discarder {
     }
 
     private void releaseWaiters(RangeReplica replica) {
-        CompletableFuture<Void> discardEnd = discardEnds.remove(replica);
-        if (discardEnd != null) {
-            discardEnd.complete(null);
+        Queue<CompletableFuture<Void>> waiters = waitersByReplica.remove(replica);
+        if (waiters != null) {
+            waiters.forEach(waiter -> waiter.complete(null));
         }
     }
 

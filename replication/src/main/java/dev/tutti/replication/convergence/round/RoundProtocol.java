@@ -23,6 +23,7 @@ final class RoundProtocol {
      * @param senderDiskId names the disk whose witness is asked for, since the receiver's epoch may have another one at
      *     the sender's address; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
      * @param receiverDiskId any other disk refuses the request; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
+     * @param minPageRangeCount raises the size of the page above the receiver's choice; 0 if omitted
      */
     record RoundRequest(
             long seal,
@@ -32,7 +33,8 @@ final class RoundProtocol {
             boolean isRepairing,
             long firstReplicaId,
             long senderDiskId,
-            long receiverDiskId) {}
+            long receiverDiskId,
+            int minPageRangeCount) {}
 
     /**
      * What two shards know of each other's disks.

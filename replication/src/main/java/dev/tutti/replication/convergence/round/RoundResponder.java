@@ -69,11 +69,8 @@ public final class RoundResponder {
                         .subList(
                                 peer.findLinkIndex(request.firstReplicaId()),
                                 peer.getLinks().size());
-        List<Link> links = remaining.subList(
-                0,
-                Math.min(
-                        remaining.size(),
-                        context.settings().getStepRangeCount(table.getReplicas().size())));
+        int pageRangeCount = Math.max(table.getStepRangeCount(), request.minPageRangeCount());
+        List<Link> links = remaining.subList(0, Math.min(remaining.size(), pageRangeCount));
         long nextReplicaId = links.size() < remaining.size()
                 ? remaining.get(links.size()).replica.getId()
                 : RoundProtocol.NO_REPLICA_ID;

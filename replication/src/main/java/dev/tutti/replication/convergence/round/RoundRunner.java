@@ -121,7 +121,8 @@ public final class RoundRunner {
                 isRepairRequested.getAsBoolean(),
                 firstReplicaId,
                 table.getDiskId(),
-                peer.diskId);
+                peer.diskId,
+                table.hasUnstartedFill() ? table.getStepRangeCount() : 0);
         long generation = table.getRestarts().getGeneration();
         return context.rpc()
                 .call(

@@ -142,6 +142,18 @@ public final class ReplicaTable {
                 .sum();
     }
 
+    /** Returns whether any replica holds requests back until a round has started its fill. */
+    public boolean hasUnstartedFill() {
+        return countReplicas(state -> state == ReplicaState.FILL_DISCARDING) > 0;
+    }
+
+    /** Returns the most ranges in one page of a round or one step of bookkeeping. */
+    public int getStepRangeCount() {
+        return hasUnstartedFill()
+                ? context.settings().getFillStartRangeCount()
+                : context.settings().getStepRangeCount(replicas.size());
+    }
+
     /** Returns {@link Long#MAX_VALUE} if there is no replica. */
     public long getMinDurableWatermark() {
         return keyspaces.stream()
