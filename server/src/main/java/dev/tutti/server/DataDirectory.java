@@ -1,5 +1,8 @@
 package dev.tutti.server;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.FileSystemException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.core.runtime.FileSystem;
@@ -20,6 +23,7 @@ import java.util.regex.Pattern;
 
 /** A data directory, locked against every other node until it is closed or the process ends. */
 final class DataDirectory implements Closeable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final int FORMAT_VERSION = 2;
     private static final Pattern LAYOUT = Pattern.compile("format_version=([12])\nshards=([1-9]\\d{0,2})\n");
 
@@ -62,7 +66,15 @@ final class DataDirectory implements Closeable {
     private static void restrictPermissions(Path directory, String maxPermissions) throws IOException {
         Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(directory);
         if (permissions.retainAll(PosixFilePermissions.fromString(maxPermissions))) {
-            Files.setPosixFilePermissions(directory, permissions);
+            try {
+                Files.setPosixFilePermissions(directory, permissions);
+            } catch (FileSystemException e) {
+                // Only the owner may change the mode, and a node may have access through its group.
+                LOGGER.warn(
+                        "Cannot close {} to other users, who may read the roles' password hashes: {}. Run chmod o= on it as its owner",
+                        directory,
+                        e.getReason());
+            }
         }
     }
 
