@@ -141,11 +141,12 @@ final class RowImporter implements WriteCallback {
         }
     }
 
-    /** Reads must not fail on a full disk, but a large recovery would leave no space for deletions. */
+    /** Reads must not fail on a full disk, but the second half of its reserve is for deletions and their compaction. */
     private boolean mayUseDiskReserve(long transferBytes) {
-        return scope.purpose() == Purpose.READ_REPAIR
-                || (scope.purpose().isUrgent()
-                        && transferBytes <= context.settings().maxLoggedBytes());
+        return context.storage().admitsRepairedDeletions(true)
+                && (scope.purpose() == Purpose.READ_REPAIR
+                        || (scope.purpose().isUrgent()
+                                && transferBytes <= context.settings().maxLoggedBytes()));
     }
 
     /** Completes once every applied row is durable and visible. */

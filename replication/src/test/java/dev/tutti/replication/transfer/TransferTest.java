@@ -246,10 +246,23 @@ class TransferTest {
     }
 
     @Test
+    void leavesSecondHalfOfReserveToDeletionsDuringReadRepair() {
+        write(sender, List.of(createPartitionDelete(-1, 5)));
+        List<Long> expectedHashes = hashRows(sender);
+        writePartitions(sender, 10, _ -> true);
+        fillReceiverDisk(64 << 20);
+        var readRepair =
+                new TransferScope(Purpose.READ_REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, null);
+
+        assertThatThrownBy(() -> simulation.await(pull(readRepair, _ -> {}))).hasMessageContaining("DISK_FULL");
+
+        assertThat(hashRows(receiver)).isEqualTo(expectedHashes);
+    }
+
+    @Test
     void leavesReserveOfFullDiskToReadRepair() {
         writePartitions(sender, 10, _ -> true);
-        disks.getLast().setCapacityBytes(disks.getLast().getUsedBytes() + (128 << 20));
-        simulation.runUntil(receiver.storage()::isDiskFull);
+        fillReceiverDisk(200 << 20);
         var readRepair =
                 new TransferScope(Purpose.READ_REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, null);
 

@@ -80,7 +80,7 @@ public final class DiskSpace {
      * @param targetFileBytes see {@link FileCutter#computeFileBytes}
      * @param maxMemtableBytes the most that the engine's memtables have held at once
      */
-    private record Usage(long fileBytes, long targetFileBytes, long maxMemtableBytes) {}
+    private record Usage(long fileBytes, long targetFileBytes, long memtableBytes, long maxMemtableBytes) {}
 
     private final FileSystem fileSystem;
     private final Path directory;
@@ -131,7 +131,8 @@ public final class DiskSpace {
         synchronized (this) {
             Usage previous = usagesByDirectory.get(engineDirectory);
             long maxMemtableBytes = Math.max(memtableBytes, previous == null ? 0 : previous.maxMemtableBytes());
-            usagesByDirectory.put(engineDirectory, new Usage(fileBytes, engineTargetFileBytes, maxMemtableBytes));
+            usagesByDirectory.put(
+                    engineDirectory, new Usage(fileBytes, engineTargetFileBytes, memtableBytes, maxMemtableBytes));
             usableBytes = newUsableBytes;
             targetFileBytes = usagesByDirectory.values().stream()
                     .mapToLong(Usage::targetFileBytes)
@@ -147,11 +148,14 @@ public final class DiskSpace {
             long borrowedBytes = level.isFull() ? 0 : Math.min(compactionBytes, RESERVED_FILE_COUNT * targetFileBytes);
             // Nor do the spare files for flushes, which is what the reserve is for.
             borrowedBytes += Math.clamp(spareFiles.getSizeBytes() - getMinSpareBytes(), 0, minReserveBytes / 2);
+            long unflushedBytes = usagesByDirectory.values().stream()
+                    .mapToLong(Usage::memtableBytes)
+                    .sum();
             setLevel(new Level(
                     (double) freeBytes / Math.max(1, nodeBytes),
                     freeBytes + borrowedBytes < 0,
                     usableBytes > deletionFloorBytes + Math.max(0, compactionBytes - 2 * targetFileBytes),
-                    usableBytes > getReserveBytes() / 2));
+                    usableBytes - unflushedBytes > getReserveBytes() / 2));
             return level;
         }
     }
