@@ -46,6 +46,9 @@ Cassandra keeps either value from run to run. The generator and the comparison n
 Afterwards, 60 seeds on three nodes (29,958 statements) with the fixed script, and 70 on the in-memory store (35,067),
 showed no difference.
 
+With filters, 120 seeds on three nodes (58,907 statements) differed in no row. Tutti answered four statements that Cassandra refused: two filters by a
+multi-column bound, which are now skipped, a tuple of nulls beside a multi-column bound, and an invalid value beside an empty token range.
+
 ## Review of the exclusions
 
 A second reading, by a model that had not written the test, went through every skip and every case that the generator avoids.

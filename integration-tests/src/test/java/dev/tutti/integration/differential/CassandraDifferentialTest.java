@@ -138,10 +138,11 @@ class CassandraDifferentialTest {
                 : Optional.of(statement + "\n  Cassandra: " + expected + "\n  Tutti:     " + actual);
     }
 
-    /** Cassandra wraps a time that no timeuuid has, and takes the largest page size for paging if it aggregates. */
+    /** Cassandra wraps a time that no timeuuid has, takes the largest page size for paging if it aggregates, and filters by no multi-column bound. */
     private static boolean isDocumentedDifference(GeneratedStatement statement, Outcome expected, Outcome actual) {
         return statement.text().startsWith("SELECT")
                 && (actual.errorMessage().contains("outside the range of a timeuuid")
+                        || expected.errorMessage().startsWith("Multi-column slice restrictions cannot be used")
                         || (statement.pageSize() == 0
                                 && statement.text().contains("count(*)")
                                 && expected.errorMessage().startsWith("Cannot page queries with both ORDER BY")));
