@@ -26,10 +26,15 @@ gets no columns from a `PREPARE` that may be such a repeat.
 
 ## Cost and limits
 
-While a client executes an outdated id from b18cc03 at a restarted node, its first `PREPARE` of another statement can fail too. For such
-an id the match relies on time: a client that stalls for 2 s just then, with another `PREPARE` in flight, can still take the new types.
-A client that took wrong types from b18cc03 keeps them until it restarts.
+While a client executes an outdated id from b18cc03 at a restarted node, its first `PREPARE` of another statement can fail too.
 
+A client that took wrong types from b18cc03 keeps them until it restarts. No node can notice that, since the id is current and the values are valid, so the changelog has an upgrade step.
+
+## A stalled client
+
+A later model-run review found that the match relied on time. If the client's `PREPARE` arrived after the 2 s had refused another one, or after its report
+had expired at 30 s, it got the new types. A pending report of this driver now stays until the connection closes. After such a refusal, a `PREPARE` that matches no report
+is refused too, until a request reuses the stream id of a refusal: the client has then read it, and has sent its earlier `PREPARE` before.
 ## Test
 
 `DriverSchemaChangeTest`: `refusesAChangedTypeWithoutARetry`, `givesNodeJs...` and `givesPython...`.

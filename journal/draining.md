@@ -46,6 +46,8 @@ Six restarts of a three-node cluster, with all clients at once on a busy host, d
 All of them resumed after a stop of all nodes. gocql also waits 10 s after `UP` for any release whose minor version is below 2, and does so
 in turn for nodes that return within a second of each other.
 
+Node.js and Java 3 could still [miss the return of a drained node](bug-drained-node-never-reconnected.md).
+
 ## An alias for gocql
 
 No close by the server is safe while gocql selects the node: its pool hands out a connection until the reader has seen the end of

@@ -2,15 +2,8 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.datastax.oss.protocol.internal.ProtocolConstants;
-import com.datastax.oss.protocol.internal.request.AuthResponse;
-import com.datastax.oss.protocol.internal.request.Query;
-import com.datastax.oss.protocol.internal.request.Startup;
-import com.datastax.oss.protocol.internal.response.AuthSuccess;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.testing.ExpectedFailure;
-import dev.tutti.cql.types.Values;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -40,16 +33,27 @@ class CqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("response to ALTER KEYSPACE")
-    void requiresPermissionForAlterKeyspaceWithoutEffect() {
-        node.requireLogin();
-        logIn(TestNode.ADMINISTRATOR, TestNode.ADMINISTRATOR_PASSWORD)
-                .run("CREATE ROLE app WITH PASSWORD = 'secret' AND LOGIN = true");
+    @ExpectedFailure("values of one response")
+    void showsWholeWriteInLargeResponseFromDifferingReplicas() {
+        TestClient client = node.connect();
+        client.run(
+                "CREATE TABLE t (k int, c int, v int, PRIMARY KEY (k, c))",
+                "UPDATE t SET v = 1 WHERE k = 1 AND c IN (0, 1, 2, 3)");
+        Runnable selectLaggingReplica = node.data.captureRows();
+        client.run("UPDATE t SET v = 2 WHERE k = 1 AND c IN (0, 1, 2, 3)");
+        Runnable selectCurrentReplica = node.data.captureRows();
+        node.data.setMaxReadRowCount(2);
 
-        var response = logIn("app", "secret").call(new Query("ALTER KEYSPACE ks WITH durable_writes = true"));
+        for (int readIndex = 1; readIndex <= 10; readIndex++) {
+            int hedgedRead = node.data.getReadCount() + readIndex;
+            node.data.setReadListener(
+                    () -> (node.data.getReadCount() == hedgedRead ? selectCurrentReplica : selectLaggingReplica).run());
 
-        assertThat(response.opcode).as("response to ALTER KEYSPACE").isEqualTo(ProtocolConstants.Opcode.ERROR);
-        assertThat(TestClient.formatError(response)).startsWith("UNAUTHORIZED");
+            // The client's default level is ONE.
+            assertThat(Set.copyOf(client.select("SELECT v FROM t WHERE k = 1")))
+                    .as("values of one response")
+                    .hasSize(1);
+        }
     }
 
     private void applyBeforeSecondRead(TestClient client, String statement) {
@@ -62,13 +66,5 @@ class CqlKnownIssuesTest {
                 node.data.apply(mutation);
             }
         });
-    }
-
-    private TestClient logIn(String role, String password) {
-        TestClient client = node.open();
-        client.call(new Startup());
-        assertThat(client.call(new AuthResponse(ByteBuffer.wrap(Values.ofText("\0" + role + "\0" + password)))))
-                .isInstanceOf(AuthSuccess.class);
-        return client;
     }
 }

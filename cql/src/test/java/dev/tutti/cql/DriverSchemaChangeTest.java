@@ -280,4 +280,33 @@ class DriverSchemaChangeTest {
         client.run("USE ks");
         return client;
     }
+
+    @Test
+    void givesNodeJsNoOtherTypesIfItsPrepareFollowsTheRefusalOfAnother() {
+        Prepared outdated = operator.prepare(UPDATE_NUMBER);
+        changeType("float");
+        TestClient client = connectAfterRestart(Driver.NODE_JS);
+        assertUnprepared(client, outdated);
+        client.send(client.encode(2, new Prepare(SELECT_ALL)));
+        assertThat(TestClient.formatError(client.receiveFrame().message)).contains("clearPrepared");
+
+        client.send(client.encode(3, new Prepare(UPDATE_NUMBER)));
+
+        assertThat(TestClient.formatError(client.receiveFrame().message)).contains("clearPrepared");
+        client.send(client.encode(3, new Prepare(UPDATE_NUMBER)));
+        assertThat(client.receiveFrame().message).isInstanceOf(Prepared.class);
+    }
+
+    @Test
+    void givesNodeJsNoOtherTypesAfterALongStall() {
+        Prepared outdated = connect(node.service, Driver.NODE_JS).prepare(UPDATE_NUMBER);
+        changeType("float");
+        TestClient client = connectAfterRestart(Driver.NODE_JS);
+        assertUnprepared(client, outdated);
+
+        node.simulation.runFor(Duration.ofMinutes(5));
+
+        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
+                .contains("clearPrepared");
+    }
 }

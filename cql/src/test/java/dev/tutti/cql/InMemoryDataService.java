@@ -116,6 +116,13 @@ final class InMemoryDataService implements DataService {
         });
     }
 
+    /** Returns what restores the current rows, so that reads can alternate between the states of two replicas. */
+    Runnable captureRows() {
+        var copy = new TreeMap<PartitionKey, NavigableMap<byte[], byte[]>>();
+        partitions.forEach((key, rows) -> copy.put(key, new TreeMap<>(rows)));
+        return () -> copy.forEach((key, rows) -> partitions.put(key, new TreeMap<>(rows)));
+    }
+
     void apply(Mutation mutation) {
         var rows = partitions.computeIfAbsent(mutation.key(), _ -> new TreeMap<>(Arrays::compareUnsigned));
         byte[] previousKey = Bytes.EMPTY;

@@ -234,6 +234,18 @@ class TopologyEventTest {
         assertThat(control.select(select)).containsExactly("'dc1'");
     }
 
+    @ParameterizedTest
+    @CsvSource({"DataStax Java Driver, 3.11.5", "Apache Cassandra Node.js Driver, 4.8.0"})
+    void tellsANewControlConnectionOfTheNodesThatReturnedBeforeIt(String driverName, String driverVersion) {
+        announceStatus(NodeStatus.DOWN, 3);
+
+        TestClient control = openControlConnection(driverName, driverVersion);
+
+        node.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(receiveEvents(control))
+                .containsExactly("UP /10.0.0.1:9042", "UP /10.0.0.2:9042", "UP /10.0.0.4:9042");
+    }
+
     private void announceStatus(NodeStatus status, int... numbers) {
         IntStream.of(numbers).forEach(number -> node.cluster.announceStatus(getNodeId(number), status));
         node.simulation.runFor(Duration.ofSeconds(1));
@@ -252,7 +264,17 @@ class TopologyEventTest {
         return member.id();
     }
 
+    /** Returns a control connection that has received the events, if any, that every new one of its driver gets. */
     private TestClient register(String driverName, String driverVersion) {
+        TestClient control = openControlConnection(driverName, driverVersion);
+        if (driverName.contains("Node.js") || driverVersion.startsWith("3.11")) {
+            node.simulation.runFor(Duration.ofSeconds(5));
+            assertThat(receiveEvents(control)).allMatch(event -> event.startsWith("UP"));
+        }
+        return control;
+    }
+
+    private TestClient openControlConnection(String driverName, String driverVersion) {
         TestClient control = node.open();
         control.call(new Startup(
                 Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", driverName, "DRIVER_VERSION", driverVersion)));

@@ -29,6 +29,9 @@ final class EventBroadcaster {
     /** When all nodes are stopped together, each learns of the others within this time, and sends no client away. */
     private static final long DRAIN_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
+    /** The time for a driver to read the node tables on a new control connection. */
+    private static final long RETURN_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final ClusterService cluster;
     private final int localNodeId;
     private final Set<EventSubscriber> subscribers = ConcurrentHashMap.newKeySet();
@@ -48,10 +51,19 @@ final class EventBroadcaster {
     }
 
     void subscribe(EventSubscriber subscriber) {
-        subscribers.add(subscriber);
+        if (subscribers.add(subscriber) && subscriber.ignoresDrainingNodes()) {
+            subscriber.getLoop().schedule(RETURN_ANNOUNCEMENT_DELAY_NANOS, () -> announceServingNodes(subscriber));
+        }
         if (!drainingNodes.isEmpty()) {
             scheduleDrainAnnouncement(subscriber);
         }
+    }
+
+    /** A driver reconnects to a node that it ignores only after UP, which it misses without a control connection. */
+    private void announceServingNodes(EventSubscriber subscriber) {
+        cluster.getMetadata().getNodes().stream()
+                .filter(node -> hasStatus(node, NodeStatus.SERVING))
+                .forEach(node -> subscriber.announceStatusChange(NodeEvent.UP, node));
     }
 
     void unsubscribe(EventSubscriber subscriber) {

@@ -73,6 +73,11 @@ final class EventSubscriber {
         return !types.isEmpty();
     }
 
+    /** Returns whether the driver is shown a draining node in another data center, and so ignores it. */
+    boolean ignoresDrainingNodes() {
+        return driver == DriverKind.NODE_JS || driver == DriverKind.LEGACY_JAVA;
+    }
+
     private static EventType parseType(String name) {
         try {
             return EventType.valueOf(name);
@@ -114,7 +119,7 @@ final class EventSubscriber {
         List<NodeInfo> changedNodes = Stream.concat(previous.stream(), nodes.stream())
                 .filter(node -> previous.contains(node) != nodes.contains(node))
                 .toList();
-        if ((driver == DriverKind.NODE_JS || driver == DriverKind.LEGACY_JAVA) && !changedNodes.isEmpty()) {
+        if (ignoresDrainingNodes() && !changedNodes.isEmpty()) {
             session.setRingView(session.getRingView().withRemoteNodeIds(collectIds(nodes)));
             sendNodeEvent(NodeEvent.MOVED_NODE, changedNodes.getFirst(), clientPort);
         } else if (driver.isJava()) {

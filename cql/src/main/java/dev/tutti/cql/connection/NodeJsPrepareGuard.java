@@ -8,6 +8,7 @@ import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.types.Values;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -28,6 +29,12 @@ final class NodeJsPrepareGuard {
     private final EventLoop loop;
     private final StatementCache statements;
     private final UnpreparedReports reports;
+
+    /**
+     * Empty unless the PREPARE for an id without a text checksum may still be on its way; then the streams of the
+     * refusals since. A client that reuses one has read its refusal, and so has sent that PREPARE before.
+     */
+    private final BitSet refusedStreamIds = new BitSet();
 
     NodeJsPrepareGuard(EventLoop loop, StatementCache statements, UnpreparedReports reports) {
         this.loop = loop;
@@ -52,9 +59,15 @@ final class NodeJsPrepareGuard {
         return (int) (id.resultVersion() >> Integer.SIZE);
     }
 
+    void noteRequest(int streamId) {
+        if (refusedStreamIds.get(streamId)) {
+            refusedStreamIds.clear();
+        }
+    }
+
     /** See {@link PreparedIds#checkPrepare}. */
     @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement) {
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId) {
         StatementId currentId = createId(statement);
         List<Report> pendingReports = reports.listPendingReports();
         List<Report> conflicts = pendingReports.stream()
@@ -72,7 +85,14 @@ final class NodeJsPrepareGuard {
         List<Report> unmatchedReports = pendingReports.stream()
                 .filter(report -> !hasTextChecksum(report.id) && !statements.containsPrepared(report.id.key()))
                 .toList();
-        return unmatchedReports.isEmpty() ? null : waitForPrepares(unmatchedReports);
+        if (!unmatchedReports.isEmpty()) {
+            return waitForPrepares(unmatchedReports, streamId);
+        }
+        if (!refusedStreamIds.isEmpty()) {
+            refusedStreamIds.set(streamId);
+            throw createRefusal();
+        }
+        return null;
     }
 
     private static boolean isConflicting(StatementId reportedId, StatementId currentId) {
@@ -81,13 +101,16 @@ final class NodeJsPrepareGuard {
                 : hasTextChecksum(reportedId) && getTextChecksum(reportedId) == getTextChecksum(currentId);
     }
 
-    private CompletableFuture<Void> waitForPrepares(List<Report> unmatchedReports) {
+    private CompletableFuture<Void> waitForPrepares(List<Report> unmatchedReports, int streamId) {
         List<CompletableFuture<Boolean>> outcomes =
                 unmatchedReports.stream().map(report -> report.prepareOutcome).toList();
         loop.schedule(PREPARE_TIMEOUT_NANOS, () -> outcomes.forEach(outcome -> outcome.complete(false)));
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .thenRun(() -> {
                     if (!outcomes.stream().allMatch(CompletableFuture::join)) {
+                        // An earlier refusal may precede the Unprepared of these reports.
+                        refusedStreamIds.clear();
+                        refusedStreamIds.set(streamId);
                         throw createRefusal();
                     }
                 });

@@ -50,8 +50,14 @@ final class PreparedIds {
      * if it may be sent now, or else a future after which the check has to be repeated.
      */
     @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement) {
-        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement);
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId) {
+        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement, streamId);
+    }
+
+    void noteRequest(int streamId) {
+        if (prepareGuard != null) {
+            prepareGuard.noteRequest(streamId);
+        }
     }
 
     /** Writes the rest of the result of a PREPARE of statement. */

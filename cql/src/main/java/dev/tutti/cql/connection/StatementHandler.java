@@ -59,6 +59,7 @@ final class StatementHandler {
 
     /** Answers the request, now or later, whatever its body holds. */
     void handle(int flags, int streamId, int opcode, ByteReader body) {
+        preparedIds.noteRequest(streamId);
         var request = new Request(session, streamId);
         if (!request.tryAdmit()) {
             return;
@@ -171,7 +172,7 @@ final class StatementHandler {
 
     private void prepare(Request request, String text, @Nullable String keyspaceName) {
         compile(request, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
-            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement);
+            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement, request.getStreamId());
             if (wait != null) {
                 request.continueAfter(wait, _ -> prepare(request, text, keyspaceName));
                 return;

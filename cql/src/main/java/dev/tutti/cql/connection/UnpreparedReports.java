@@ -103,7 +103,7 @@ final class UnpreparedReports {
             return;
         }
         Report evicted = reportsByKey.values().stream()
-                .filter(report -> mayEvictPending || !report.isPending())
+                .filter(this::isRemovable)
                 .findFirst()
                 .orElseThrow(() -> new CqlException(
                         ErrorCode.OVERLOADED,
@@ -111,9 +111,15 @@ final class UnpreparedReports {
         reportsByKey.remove(evicted.id.key());
     }
 
+    private boolean isRemovable(Report report) {
+        return mayEvictPending || !report.isPending();
+    }
+
     private void removeExpiredReports() {
         long nowNanos = loop.getClock().getMonotonicNanos();
-        reportsByKey.values().removeIf(report -> nowNanos - report.lastReportNanos >= RETENTION_NANOS);
+        reportsByKey
+                .values()
+                .removeIf(report -> isRemovable(report) && nowNanos - report.lastReportNanos >= RETENTION_NANOS);
         reservation.forceResize(BYTES_PER_REPORT * reportsByKey.size());
         expiryTimer = isEmpty() ? null : loop.schedule(RETENTION_NANOS, this::removeExpiredReports);
     }

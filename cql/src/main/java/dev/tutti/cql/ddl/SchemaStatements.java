@@ -72,7 +72,11 @@ public final class SchemaStatements {
             if (statement.ifExists() == null) {
                 compilation.getCatalog().checkKeyspaceExists(name);
             }
-            return Request::completeWithVoid;
+            compilation.checkModifiable(name);
+            return request -> {
+                request.getSession().checkRight(name, Right.ADMIN);
+                request.completeWithVoid();
+            };
         }
         String dataCenter = compilation.getCatalog().getDataCenter();
         return createPlan(

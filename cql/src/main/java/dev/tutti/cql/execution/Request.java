@@ -231,6 +231,10 @@ public final class Request {
         session.noteRequest(newKind);
     }
 
+    public int getStreamId() {
+        return streamId;
+    }
+
     public Session getSession() {
         return session;
     }

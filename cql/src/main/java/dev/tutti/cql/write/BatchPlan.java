@@ -7,6 +7,7 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.parser.CqlParser.BatchContext;
 import dev.tutti.cql.parser.CqlParser.ModificationContext;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.term.Compilation;
 import java.util.List;
 
@@ -61,7 +62,6 @@ public final class BatchPlan implements Plan {
     /** Executes the statements of a BATCH request, each of which has its own values. */
     public static void executeAll(Request request, boolean isLogged, List<BoundStatement> entries) {
         var write = new WriteExecution(request, isLogged);
-        long timestamp = write.getDefaultTimestamp();
         if (!entries.isEmpty() && entries.getFirst().plan() instanceof ModificationPlan first) {
             request.describe(RequestKind.WRITE, first.getBatchDescription());
         }
@@ -70,7 +70,7 @@ public final class BatchPlan implements Plan {
                 throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
             }
             request.setValues(entry.values());
-            modification.addMutations(request, timestamp, write);
+            modification.addMutations(request, QueryOptions.NO_TIMESTAMP, write);
         }
         write.start();
     }
@@ -88,7 +88,7 @@ public final class BatchPlan implements Plan {
     @Override
     public void execute(Request request) {
         var write = new WriteExecution(request, isLogged);
-        long timestamp = attributes.evaluateTimestamp(request, write.getDefaultTimestamp());
+        long timestamp = attributes.evaluateTimestamp(request, QueryOptions.NO_TIMESTAMP);
         for (ModificationPlan statement : statements) {
             statement.addMutations(request, timestamp, write);
         }

@@ -13,6 +13,7 @@ import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.snapshot.DeferredDeletions;
@@ -123,15 +124,22 @@ public final class ModificationPlan implements Plan {
     @Override
     public void execute(Request request) {
         var write = new WriteExecution(request, false);
-        addMutations(request, write.getDefaultTimestamp(), write);
+        addMutations(request, QueryOptions.NO_TIMESTAMP, write);
         write.start();
     }
 
-    /** Evaluates the statement with the request's current values, and adds what it writes to write. */
-    void addMutations(Request request, long defaultTimestamp, WriteExecution write) {
+    /**
+     * Evaluates the statement with the request's current values, and adds what it writes to write.
+     *
+     * @param batchTimestamp that of the batch's USING clause, or {@link QueryOptions#NO_TIMESTAMP}
+     */
+    void addMutations(Request request, long batchTimestamp, WriteExecution write) {
         request.beginAccess(access);
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
-        long timestamp = attributes.evaluateTimestamp(request, defaultTimestamp);
+        long timestamp = attributes.evaluateTimestamp(request, batchTimestamp);
+        if (timestamp == QueryOptions.NO_TIMESTAMP) {
+            timestamp = WriteAttributes.checkDefaultTimestamp(request, write.getDefaultTimestamp());
+        }
         checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);
         var cells = new CellOperation.CellWriter(

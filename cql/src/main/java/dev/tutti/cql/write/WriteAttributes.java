@@ -31,13 +31,14 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         return new WriteAttributes(timestamp, ttl);
     }
 
-    long evaluateTimestamp(Request request, long defaultTimestamp) {
+    /** Returns the clause's timestamp, or fallbackTimestamp if it has none. */
+    long evaluateTimestamp(Request request, long fallbackTimestamp) {
         if (timestamp == null) {
-            return checkDefaultTimestamp(request, defaultTimestamp);
+            return fallbackTimestamp;
         }
         byte[] value = timestamp.evaluate(request);
         if (Wire.isUnset(value)) {
-            return checkDefaultTimestamp(request, defaultTimestamp);
+            return fallbackTimestamp;
         }
         if (value == null || value.length == 0 || Bytes.getLong(value, 0) == Atoms.NO_DELETION) {
             throw CqlException.invalid("The timestamp must be a bigint above " + Atoms.NO_DELETION);
@@ -67,7 +68,7 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         return request.getNowSeconds() + ttlSeconds;
     }
 
-    private static long checkDefaultTimestamp(Request request, long defaultTimestamp) {
+    static long checkDefaultTimestamp(Request request, long defaultTimestamp) {
         if (request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
             requireConfirmedClock(request, "a timestamp to a write that has none");
         }

@@ -105,6 +105,7 @@ class ClockDriftTest {
 
         for (String text : List.of(
                 INSERT + "(4, 4)",
+                "BEGIN BATCH " + INSERT + "(4, 4) APPLY BATCH",
                 SELECT + " WHERE key = 1",
                 SELECT,
                 INSERT + "(4, 4) USING TTL 9 AND TIMESTAMP " + scenario.getTimestamp())) {
@@ -113,7 +114,12 @@ class ClockDriftTest {
                     .contains(UNCONFIRMED_CLOCK);
         }
         requireSuccess(ONE, INSERT + "(5, 5) USING TIMESTAMP " + scenario.getTimestamp());
-        assertThat(requireSuccess(ONE, SELECT + " WHERE key IN (2, 3, 4, 5)")).containsExactlyInAnyOrder(2, 5);
+        requireSuccess(
+                ONE, "BEGIN BATCH " + INSERT + "(6, 6) USING TIMESTAMP " + scenario.getTimestamp() + " APPLY BATCH");
+        requireSuccess(
+                ONE, "BEGIN BATCH USING TIMESTAMP " + scenario.getTimestamp() + " " + INSERT + "(7, 7) APPLY BATCH");
+        assertThat(requireSuccess(ONE, SELECT + " WHERE key IN (2, 3, 4, 5, 6, 7)"))
+                .containsExactlyInAnyOrder(2, 5, 6, 7);
         requireRecovery();
     }
 
