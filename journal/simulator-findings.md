@@ -8,8 +8,7 @@
 | 31010759, 31091094, 31026415 | A fault of the simulator. A relocation proposed by an earlier start was decided late and stopped a `LEAVING` node, as designed. The supervisor took that for its exclusion and never restarted it | The supervisor recognizes that stop first, and restarts the node as it does any other member |
 
 Letting a relocation declare the acceptors that are down as lost was rejected: only an operator knows that a disk is gone.
-`SeededRunTest` pins the eight seeds. Still open: a waiting node answers neither `status` nor `recover-metadata`, so
-`remove-node` needs `--no-wait` there, and a late relocation still costs a restart.
+`SeededRunTest` pins the eight seeds. A waiting node's `status` and late relocations were [fixed later](bug-waiting-node-unanswered.md).
 
 ## Problem
 

@@ -192,6 +192,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         return CompletableFuture.runAsync(acceptor::trustVotes, context.loop());
     }
 
+    /** Use it on the control loop. */
+    public Rpc getControlRpc() {
+        return context.rpc();
+    }
+
     /** See {@link RemovalGuard#setHeldRangeSource}. Call it on the control loop. */
     public void setHeldRangeSource(Supplier<CompletableFuture<List<RemovalGuard.HeldRanges>>> source) {
         removals.setHeldRangeSource(source);
@@ -233,13 +238,21 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     private void stopIfRelocated(ClusterMetadata metadata) {
         if (relocator.isOutdated(metadata)) {
-            termination.completeExceptionally(new MembershipException("epoch=" + metadata.getEpoch()
-                    + " records that this node's data directory has started at address="
-                    + metadata.requireNode(localNode.id()).address()
-                    + " with shards=" + metadata.requireNode(localNode.id()).shardCount()
-                    + " and protocol version "
-                    + metadata.requireNode(localNode.id()).protocolVersion()
-                    + " in another process; run only one copy of it, and no older release"));
+            // No copy can run at this address, so an earlier start of this directory proposed the epoch.
+            boolean isResolvedByRestart = metadata.requireNode(localNode.id())
+                    .address()
+                    .equals(context.rpc().getLocalEndpoint().address());
+            termination.completeExceptionally(new MembershipException(
+                    "epoch=" + metadata.getEpoch()
+                            + " records that this node's data directory has started at address="
+                            + metadata.requireNode(localNode.id()).address()
+                            + " with shards="
+                            + metadata.requireNode(localNode.id()).shardCount()
+                            + " and protocol version "
+                            + metadata.requireNode(localNode.id()).protocolVersion()
+                            + " in another process"
+                            + (isResolvedByRestart ? "" : "; run only one copy of it, and no older release"),
+                    isResolvedByRestart));
         }
     }
 

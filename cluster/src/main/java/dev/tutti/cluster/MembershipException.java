@@ -4,7 +4,19 @@ package dev.tutti.cluster;
 public final class MembershipException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    private final boolean isResolvedByRestart;
+
     public MembershipException(String message) {
+        this(message, false);
+    }
+
+    MembershipException(String message, boolean isResolvedByRestart) {
         super(message, null, false, false);
+        this.isResolvedByRestart = isResolvedByRestart;
+    }
+
+    /** Returns whether the node only has to start again, which records its shard count and protocol version anew. */
+    public boolean isResolvedByRestart() {
+        return isResolvedByRestart;
     }
 }

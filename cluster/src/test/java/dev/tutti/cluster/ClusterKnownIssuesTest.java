@@ -38,6 +38,21 @@ class ClusterKnownIssuesTest {
         assertThat(joiner.startup).as("startup of the joiner").isDone();
     }
 
+    @Test
+    @ExpectedFailure("termination of the removed node")
+    void stopsNodeThatWasRemovedWhileCutOff() {
+        Node removed = cluster.get(2);
+        cluster.isolate(List.of(removed));
+        cluster.runForSeconds(30);
+
+        cluster.get(0).propose(new RingChange.RemoveNode(removed.getId()));
+        cluster.runForSeconds(60);
+
+        assertThat(removed.getService().getTermination())
+                .as("termination of the removed node")
+                .isDone();
+    }
+
     private static void startWithEmptyDisk(Node seed) {
         seed.machine.losePower();
         seed.machine.getDisk().erase();

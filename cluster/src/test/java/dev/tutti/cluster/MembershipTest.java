@@ -164,9 +164,10 @@ class MembershipTest {
         assertThat(cluster.get(1).getService().getTermination()).isNotDone();
     }
 
-    @Test
-    void stopsFounderOfSecondClusterThatRestartsWithSeedOfFirstOne() {
-        TestCluster cluster = TestCluster.start(3);
+    @ParameterizedTest
+    @ValueSource(ints = {3, 9})
+    void stopsFounderOfSecondClusterThatRestartsWithSeedOfFirstOne(int nodeCount) {
+        TestCluster cluster = TestCluster.start(nodeCount);
         Node seed = wipe(cluster.get(0)).start(List.of(), null);
         var _ = cluster.waitForFailure(seed.getService().getTermination());
         seed.machine.losePower();

@@ -34,4 +34,27 @@ class MetadataRecoveryTest {
             table.assertRows(2, ConsistencyLevel.QUORUM);
         }
     }
+
+    @Test
+    void recoversThroughNodeThatWaitsToRecordItsShardCount() throws Exception {
+        try (var cluster = TestCluster.start("recover-waiting", 3)) {
+            var table = new KeyValueTable(cluster);
+            table.writeRows(0, 100, "first");
+            cluster.assertConvergence();
+            cluster.killNodes(1, 2, 3);
+
+            cluster.getNode(1).launch("--set=shards=5");
+            TestCluster.awaitCondition("the status of the waiting node")
+                    .untilAsserted(() -> cluster.runCommand(1, "status")
+                            .assertSuccess("waits for the metadata acceptors", "2 of 3 nodes down"));
+            cluster.runCommand(1, "recover-metadata").assertSuccess();
+
+            for (int number : new int[] {2, 3}) {
+                cluster.eraseDisk(number);
+                cluster.getNode(number).launch("--replace");
+            }
+            cluster.waitUntilHealthy(3);
+            table.assertRows(2, ConsistencyLevel.QUORUM);
+        }
+    }
 }

@@ -15,11 +15,13 @@ import dev.tutti.server.NodeStack.Services;
 import dev.tutti.server.admin.AdminServer;
 import dev.tutti.server.admin.AdminTarget;
 import dev.tutti.server.api.AdminException;
+import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.NodeState;
 import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.monitoring.NodeMonitor;
+import dev.tutti.server.monitoring.StatusCollector;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Linux;
 import dev.tutti.server.runtime.NodeThreads;
@@ -31,12 +33,14 @@ import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +55,9 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
+    /** Within this many probe intervals, a reachable cluster that has a member at this address probes it. */
+    private static final int FOREIGN_PROBE_INTERVALS = 2;
+
     private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
     /** After this share of the drain timeout, requests are refused so that busy connections become idle. */
@@ -60,6 +67,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration DEPARTURE_DELAY = Duration.ofMillis(200);
 
     private record Member(Services services, NodeMonitor monitor) {}
+
+    private record Relocation(ClusterMember cluster, StatusCollector statusCollector) {}
 
     private final Configuration configuration;
     private final FileSystem fileSystem;
@@ -73,7 +82,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     private volatile NodeState state = NodeState.STARTING;
     private volatile @Nullable Member member;
-    private volatile @Nullable ClusterMember relocatingCluster;
+    private volatile @Nullable Relocation relocation;
     private volatile @Nullable ClientListener clientListener;
     private volatile long usableDiskBytes;
 
@@ -108,6 +117,36 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
+    /**
+     * Runs a node and blocks until it has stopped. It starts again if an epoch that one of its earlier starts proposed
+     * is decided late, since the shards cannot run while the metadata has another count.
+     *
+     * @param startListener gets each server as it starts
+     * @throws NodeFailureException if any other failure stopped it
+     */
+    public static void runUntilStopped(Configuration configuration, Consumer<TuttiServer> startListener)
+            throws IOException {
+        while (true) {
+            try (TuttiServer server = start(configuration)) {
+                startListener.accept(server);
+                server.awaitTermination();
+                return;
+            } catch (NodeFailureException e) {
+                if (!(e.getCause() instanceof MembershipException cause && cause.isResolvedByRestart())) {
+                    throw e;
+                }
+                LOGGER.warn("Starting again, because {}", e.getMessage());
+            }
+        }
+    }
+
+    private void recordRelocation(ClusterMember cluster) {
+        List<String> warnings =
+                List.of("waits for the metadata acceptors to record its address or shard count; see its log");
+        relocation = new Relocation(
+                cluster, new StatusCollector(stack.getControlLoop(), cluster.getControlRpc(), cluster, warnings));
+    }
+
     private void launch() throws IOException {
         Thread.ofPlatform().daemon().name("tutti-preloader").start(ClassPreloader::preloadModules);
         try {
@@ -115,7 +154,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
                     .listen(stack.getControlLoop(), configuration.node().listenAddress());
             CompletableFuture<Services> services =
-                    stack.startServices(fileSystem, dataDirectory.getPath(), cluster -> relocatingCluster = cluster);
+                    stack.startServices(fileSystem, dataDirectory.getPath(), this::recordRelocation);
             Thread.ofPlatform().name("tutti-life-cycle").start(() -> runLifeCycle(services));
             Thread.ofPlatform().daemon().name("tutti-credentials").start(this::reloadCredentialsUntilStopped);
         } catch (IOException | RuntimeException e) {
@@ -196,15 +235,23 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     @Override
     public ClusterService getClusterForRemoval() {
-        ClusterService cluster = relocatingCluster;
-        return cluster == null ? getDataNode().getCluster() : cluster;
+        Relocation current = relocation;
+        return current == null ? getDataNode().getCluster() : current.cluster();
+    }
+
+    @Override
+    public CompletableFuture<ClusterStatus> getClusterStatus() {
+        Relocation current = relocation;
+        return current != null && member == null
+                ? current.statusCollector().getClusterStatus()
+                : getMonitor().getClusterStatus();
     }
 
     @Override
     public CompletableFuture<?> trustDisk() {
-        ClusterMember cluster = relocatingCluster;
-        return cluster != null && member == null
-                ? cluster.trustVotes()
+        Relocation current = relocation;
+        return current != null && member == null
+                ? current.cluster().trustVotes()
                 : getDataNode().overrideReadReadiness();
     }
 
@@ -275,6 +322,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     /** Returns when the node is to stop. */
     private void serve(Services services) throws IOException {
         var cluster = services.dataNode().getCluster();
+        long memberStartNanos = System.nanoTime();
         LOGGER.info(
                 "{} as node {} at epoch {}",
                 cluster.getStartKind(),
@@ -301,6 +349,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         var _ = stopSignal.waitUntil(
                 CLOCK_CHECK_TIMEOUT,
                 () -> cluster.isClockTrusted() && cluster.getClock().isSet());
+        waitForForeignProbe(cluster, memberStartNanos);
         ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
         // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
         stack.getControlLoop().execute(() -> stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD));
@@ -309,6 +358,20 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             heapTuner.tuneHeap();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
         }
+    }
+
+    /** The only member of an unused cluster may be a sole seed that lost its disk, which the first cluster's probe stops. */
+    private void waitForForeignProbe(ClusterService cluster, long memberStartNanos) {
+        Duration timeout = configuration
+                .dataNode()
+                .cluster()
+                .probeInterval()
+                .multipliedBy(FOREIGN_PROBE_INTERVALS)
+                .minusNanos(System.nanoTime() - memberStartNanos);
+        var _ = stopSignal.waitUntil(
+                timeout,
+                () -> cluster.getMetadata().getNodes().size() > 1
+                        || !cluster.getMetadata().getKeyspaces().isEmpty());
     }
 
     private void warmUp(NodeMonitor monitor, ClusterService cluster, CompletableFuture<?> readability) {

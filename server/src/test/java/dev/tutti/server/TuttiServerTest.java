@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.NodeState;
@@ -26,6 +29,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
@@ -77,6 +83,55 @@ class TuttiServerTest {
                 gate.complete(true);
             }
             waitUntil(admin::isReady);
+        }
+    }
+
+    @Test
+    void startsAgainIfShardCountOfEarlierStartIsDecidedLate() throws Exception {
+        var servers = new LinkedBlockingQueue<TuttiServer>();
+        try (var executor = Executors.newSingleThreadExecutor()) {
+            Future<Boolean> run = executor.submit(() -> {
+                TuttiServer.runUntilStopped(configuration, servers::add);
+                return true;
+            });
+            try (TuttiServer first = servers.poll(1, TimeUnit.MINUTES)) {
+                first.awaitReady();
+                ClusterService cluster = first.getDataNode().getCluster();
+                NodeInfo node = cluster.getMetadata().requireNode(cluster.getLocalNodeId());
+                var earlierStart = new RingChange.Candidate(node.address(), node.rack(), 3, node.diskId());
+
+                var _ = cluster.propose(new RingChange.Relocate(List.of(earlierStart)));
+
+                try (TuttiServer second = servers.poll(1, TimeUnit.MINUTES)) {
+                    assertThat(second).isNotNull();
+                    second.awaitReady();
+                    assertThat(second.getDataNode().getCluster().getMetadata().getNodes())
+                            .containsExactly(node);
+                }
+            }
+            assertThat(run.get()).isTrue();
+        }
+    }
+
+    @Test
+    void opensNoClientPortAsSecondClusterThatFirstOneCanReach() throws IOException {
+        Configuration founder = configuration.withOverrides(Map.of("cluster.probe_interval", "2s"));
+        Configuration joiner = founder.withOverrides(Map.of(
+                "listen_address",
+                TestNetwork.SECOND_ADDRESS,
+                "seeds",
+                FIRST_ADDRESS,
+                "data_directory",
+                directory.resolve("joiner").toString()));
+        try (TuttiServer member = TuttiServer.start(joiner)) {
+            try (var _ = TuttiServer.start(founder)) {
+                member.awaitReady();
+            }
+
+            try (TuttiServer emptied = TuttiServer.start(founder.withOverrides(
+                    Map.of("data_directory", directory.resolve("empty").toString())))) {
+                assertThatThrownBy(emptied::awaitReady).hasMessageContaining("founded a new cluster");
+            }
         }
     }
 

@@ -22,11 +22,10 @@ abstract class DepartureCommand extends AdminCommand {
     boolean returnsEarly;
 
     /** Requests the departures and returns the departing nodes' addresses. */
-    abstract List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus);
+    abstract List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) throws IOException;
 
     @Override
     protected final void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
-        // A node whose start waits for an epoch has no status yet, but accepts a removal.
         ClusterStatus status = returnsEarly ? null : client.call(AdminEndpoint.STATUS);
         List<String> addresses =
                 startDepartures(client, () -> status != null ? status : client.call(AdminEndpoint.STATUS));

@@ -1,9 +1,11 @@
 package dev.tutti.cli.admin;
 
+import dev.tutti.cli.support.CommandException;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.config.NodeOptions;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
@@ -21,9 +23,23 @@ public final class RemoveNodeCommand extends DepartureCommand {
     String deadHost = "";
 
     @Override
-    List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) {
+    List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) throws IOException {
         String address = NodeOptions.resolveAddress("NODE", deadHost);
+        if (getStatus.get().nodes().stream().anyMatch(node -> node.address().equals(address) && !node.isUp())) {
+            requireNotServing(address);
+        }
         client.call(AdminEndpoint.REMOVE_NODE, new AdminEndpoint.AddressRequest(address));
         return List.of(address);
+    }
+
+    /** The members cannot tell a dead node from one that only clients reach, but this command may reach it too. */
+    private void requireNotServing(String address) throws IOException {
+        try (AdminClient client = createClient(address)) {
+            if (client.isReady()) {
+                throw new CommandException(
+                        address + " is cut off from the other nodes, but still serves clients, and"
+                                + " the writes that it acknowledges would be lost. Reconnect it, or stop it and repeat the command");
+            }
+        }
     }
 }

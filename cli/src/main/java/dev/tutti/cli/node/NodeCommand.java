@@ -8,7 +8,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -101,19 +101,17 @@ public final class NodeCommand extends Subcommand {
     protected void run(PrintWriter output) throws IOException {
         var values = new LinkedHashMap<>(settings);
         values.putAll(overrides);
-        try (TuttiServer server = TuttiServer.start(Configuration.load(configurationFile, values))) {
-            var running = new AtomicBoolean(true);
-            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(server, running), "shutdown"));
-            try {
-                server.awaitTermination();
-            } finally {
-                running.set(false);
-            }
+        var running = new AtomicReference<@Nullable TuttiServer>();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopOnSignal(running.get()), "shutdown"));
+        try {
+            TuttiServer.runUntilStopped(Configuration.load(configurationFile, values), running::set);
+        } finally {
+            running.set(null);
         }
     }
 
-    private static void stopOnSignal(TuttiServer server, AtomicBoolean running) {
-        if (running.get()) {
+    private static void stopOnSignal(@Nullable TuttiServer server) {
+        if (server != null) {
             try (server) {
                 server.drain();
             }

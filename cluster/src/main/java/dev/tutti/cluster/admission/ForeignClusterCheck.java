@@ -42,7 +42,7 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
         ClusterIdentity identity = context.getMetadata().getIdentity();
         // The start that founded the cluster is later than the other founding, even if its clock says otherwise.
         boolean isYounger = startKind == StartKind.FOUNDED || identity.foundingMicros() > foundingMicros;
-        if (isYounger && isSoleFounder(senderAddress) && (clusterName == null || clusterName.equals(identity.name()))) {
+        if (isYounger && isSoleFounder() && (clusterName == null || clusterName.equals(identity.name()))) {
             stopListener.accept(new MembershipException("this node founded a new cluster, but " + senderAddress
                     + " belongs to an existing one with a member at this address; empty the data directory and start"
                     + " with --replace and --seeds " + senderAddress
@@ -55,9 +55,10 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
         }
     }
 
-    private boolean isSoleFounder(String senderAddress) {
+    /** Other seeds excuse only the start that founded the cluster, in which all of them have reported empty disks. */
+    private boolean isSoleFounder() {
         String address = context.rpc().getLocalEndpoint().address();
-        return (seeds.stream().allMatch(address::equals) || seeds.contains(senderAddress))
+        return (seeds.stream().allMatch(address::equals) || startKind != StartKind.FOUNDED)
                 && context.getMetadata().getNodes().stream().allMatch(node -> node.incarnationEpoch() == 1);
     }
 }

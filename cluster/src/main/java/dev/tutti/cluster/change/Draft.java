@@ -22,6 +22,7 @@ import java.util.TreeMap;
 /** The mutable content of the epoch being built. An editor validates a change before it modifies anything. */
 final class Draft {
     private static final int MAX_PENDING_CHANGE_COUNT = 1024;
+    private static final int ENCODED_REPEATS_PROTOCOL_VERSION = 4;
 
     final MetadataSnapshot base;
     final ClusterIdentity identity;
@@ -103,13 +104,23 @@ final class Draft {
         }
     }
 
+    /** Shards fill their interleaved ranges at different rates, so a move splits a run into up to one per range. */
+    private List<KeyspaceMetadata> listKeyspaces() {
+        if (NodeInfo.findCommonProtocolVersion(base.topology().nodes()) < ENCODED_REPEATS_PROTOCOL_VERSION) {
+            return List.copyOf(keyspaces.values());
+        }
+        return keyspaces.values().stream()
+                .map(keyspace -> keyspace.withReplicaSets(keyspace.replicaSets().withEncodedRepeats()))
+                .toList();
+    }
+
     MetadataSnapshot toSnapshot() {
         return new MetadataSnapshot(
                 identity,
                 epoch,
                 new Topology(List.copyOf(nodes.values()), nextNodeId, acceptorIds, targetRing, settledRing),
                 new Schema(
-                        List.copyOf(keyspaces.values()),
+                        listKeyspaces(),
                         List.copyOf(tables.values()),
                         List.copyOf(types),
                         nextKeyspaceId,

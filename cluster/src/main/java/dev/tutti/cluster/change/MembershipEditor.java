@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 /** Applies ring changes to a draft's members and fill reports. {@link RingReconciler} derives the placement. */
 final class MembershipEditor {
     private static final int CANCELLATION_PROTOCOL_VERSION = 4;
+    private static final int SHARED_VERSION_PROTOCOL_VERSION = 4;
 
     private final Draft draft;
 
@@ -57,7 +58,13 @@ final class MembershipEditor {
             requireUnambiguousRack(candidate.rack(), draft.nodes.values());
             int id = draft.nextNodeId++;
             UUID hostId = UUID.nameUUIDFromBytes((draft.identity.id() + "/node/" + id).getBytes(UTF_8));
-            admit(candidate, id, hostId, draft.keyspaces.isEmpty() ? NodeState.JOINING : NodeState.ADMITTED, false);
+            admit(
+                    candidate,
+                    id,
+                    hostId,
+                    draft.keyspaces.isEmpty() ? NodeState.JOINING : NodeState.ADMITTED,
+                    false,
+                    false);
         }
     }
 
@@ -83,7 +90,7 @@ final class MembershipEditor {
             requireUnusedAddress(candidate.address());
             require(draft.isDown(old), UNAVAILABLE, describe(old) + " must be down before it is replaced");
         }
-        admit(candidate, old.id(), old.hostId(), old.state(), true);
+        admit(candidate, old.id(), old.hostId(), old.state(), true, old.isMoveCancelled());
         // The new versions fence the old process and every coordinator that still counts it as a replica.
         draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas ->
@@ -119,7 +126,8 @@ final class MembershipEditor {
                         : replicas)));
     }
 
-    private void admit(Candidate candidate, int id, UUID hostId, NodeState state, boolean isReplacement) {
+    private void admit(
+            Candidate candidate, int id, UUID hostId, NodeState state, boolean isReplacement, boolean isMoveCancelled) {
         draft.nodes.put(
                 id,
                 new NodeInfo(
@@ -133,7 +141,7 @@ final class MembershipEditor {
                         draft.epoch,
                         isReplacement,
                         candidate.protocolVersion(),
-                        false));
+                        isMoveCancelled));
     }
 
     private void requireCurrentProtocol(Candidate candidate) {
@@ -238,10 +246,15 @@ final class MembershipEditor {
     }
 
     private void recordFills(int nodeId, List<FilledRange> ranges) {
+        // The ranges of one move get one version in whichever epochs they complete, so that their runs merge again.
+        boolean sharesVersion =
+                NodeInfo.findCommonProtocolVersion(draft.nodes.values()) >= SHARED_VERSION_PROTOCOL_VERSION;
         draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .combine(
                         markFilledRanges(keyspace, ranges),
-                        (replicas, isFilled) -> isFilled ? replicas.withFilled(nodeId, draft.epoch) : replicas)));
+                        (replicas, isFilled) -> isFilled
+                                ? replicas.withFilled(nodeId, sharesVersion ? replicas.version() + 1 : draft.epoch)
+                                : replicas)));
     }
 
     /** A report for another version of a range's replica set does not count. */

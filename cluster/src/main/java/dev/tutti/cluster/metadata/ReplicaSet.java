@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
  *
  * @param current the replicas that hold the range's data; fewer than the replication factor in a small cluster
  * @param target the replicas after the move; equal to current when the range is stable
- * @param version the epoch in which current or target last changed, or a member was replaced or relocated
+ * @param version the epoch in which current or target last changed, or a member was replaced or relocated; after a
+ *     completed move, any epoch after the move's version and up to its completion
  * @param members the union of current and target
  * @param admissionEpochs per index of members, the epoch since which that node has been a member without a break and
  *     with the same disk; whatever the node stored for the range before that epoch is obsolete
@@ -83,14 +84,14 @@ public record ReplicaSet(
         return next;
     }
 
-    /** Records a node's fill. The last one makes target current, in a new version. */
-    public ReplicaSet withFilled(int nodeId, long epoch) {
+    /** Records a node's fill. The last one makes target current, with completedVersion. */
+    public ReplicaSet withFilled(int nodeId, long completedVersion) {
         if (!isUnfilled(nodeId)) {
             return this;
         }
         int[] remaining = Arrays.stream(unfilled).filter(id -> id != nodeId).toArray();
         return remaining.length == 0
-                ? advance(target, target, epoch)
+                ? advance(target, target, completedVersion)
                 : new ReplicaSet(current, target, version, members, admissionEpochs, remaining);
     }
 

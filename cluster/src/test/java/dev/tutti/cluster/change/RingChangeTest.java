@@ -122,6 +122,51 @@ class RingChangeTest {
     }
 
     @Test
+    void mergesRangesThatCompletedTheirMoveInDifferentEpochs() {
+        ClusterMetadata moving =
+                join(apply(createCluster(256, 2, 2, 2), createKeyspace("music", 3)), createCandidate(JOINER_ID, 0));
+        ClusterMetadata metadata = moving;
+
+        for (RingChange.FilledRange fill : reportAllFills(moving, JOINER_ID).ranges()) {
+            metadata = apply(metadata, new RingChange.ReportFilled(JOINER_ID, List.of(fill)));
+            assertThat(metadata.getReplicaSet(fill.keyspaceId(), fill.range()).version())
+                    .isGreaterThan(fill.version())
+                    .isLessThanOrEqualTo(metadata.getEpoch());
+        }
+
+        assertThat(metadata.getKeyspace("music").replicaSets().getRuns())
+                .hasSameSizeAs(
+                        completeMoves(moving).getKeyspace("music").replicaSets().getRuns());
+    }
+
+    @Test
+    void needsFewBytesPerRangeWhileEveryOtherRangeHasMoved() {
+        ClusterMetadata moving =
+                join(apply(createCluster(4096, 1, 1, 1), createKeyspace("music", 3)), createCandidate(4, 0));
+        List<RingChange.FilledRange> fills = reportAllFills(moving, 4).ranges();
+        var evenFills = fills.stream().filter(fill -> fill.range() % 2 == 0).toList();
+
+        ClusterMetadata interleaved = apply(moving, new RingChange.ReportFilled(4, evenFills));
+
+        assertThat(Cbor.encode(interleaved.getKeyspace("music")).length).isLessThan(8 * fills.size());
+    }
+
+    @Test
+    void repeatedCancellationHasNoEffectAfterReplacement() {
+        FillTask task = joining.getFillTasks(JOINER_ID).getFirst();
+        var fill = new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version());
+        ClusterMetadata moved = apply(joining, new RingChange.ReportFilled(JOINER_ID, List.of(fill)));
+        ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(JOINER_ID));
+        NodeInfo joiner = cancelled.requireNode(JOINER_ID);
+        var candidate = new RingChange.Candidate(joiner.address(), joiner.rack(), 8, 100);
+        ClusterMetadata replaced = apply(cancelled, new RingChange.Replace(joiner.diskId(), candidate));
+
+        ClusterMetadata repeated = apply(replaced, new RingChange.CancelMove(JOINER_ID));
+
+        assertThat(repeated.requireNode(JOINER_ID).state()).isEqualTo(NodeState.LEAVING);
+    }
+
+    @Test
     void repeatedCancellationHasNoEffect() {
         ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
         int successorId = leaving.getNodes().stream()

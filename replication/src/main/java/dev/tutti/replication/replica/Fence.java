@@ -1,7 +1,11 @@
 package dev.tutti.replication.replica;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
 
 /**
  * The metadata by which a coordinator routed a request.
@@ -10,9 +14,13 @@ import dev.tutti.core.bytes.ByteWriter;
  * @param definitionEpoch an epoch since which the coordinator's schema and roles are unchanged
  */
 public record Fence(long epoch, long version, long definitionEpoch) {
-    /** Returns the first epoch at which a replica judges the request as it would at the coordinator's. */
-    long getRequiredEpoch() {
-        return Math.max(version, definitionEpoch);
+    /** Returns whether a replica would judge a request for key otherwise by earlierMetadata than at the fence's epoch. */
+    boolean needsLaterEpoch(ClusterMetadata earlierMetadata, PartitionKey key) {
+        TableMetadata table = earlierMetadata.getTable(key.tableId());
+        int range = Tokens.getRange(key.token(), earlierMetadata.getRangeCount());
+        return definitionEpoch > earlierMetadata.getEpoch()
+                || table == null
+                || earlierMetadata.getReplicaSet(table.keyspaceId(), range).version() != version;
     }
 
     public void writeTo(ByteWriter output) {

@@ -1,8 +1,10 @@
 package dev.tutti.replication.replica;
 
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowOrder;
@@ -71,7 +73,7 @@ public final class ReplicaServer {
             return;
         }
         Mutation.Times times = mutation.computeTimes();
-        if (mustAwaitEpoch(fence, sender)) {
+        if (mustAwaitEpoch(fence, mutation.key(), sender)) {
             runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
         } else {
             replica.write(fence, mutation, times, responder);
@@ -84,7 +86,7 @@ public final class ReplicaServer {
         Fence fence = Fence.readFrom(payload);
         ReplicaRead request = ReplicaRead.readFrom(payload);
         var read = new QueuedRead(fence, request, responder);
-        if (mustAwaitEpoch(fence, sender)) {
+        if (mustAwaitEpoch(fence, request.command().key(), sender)) {
             runAfterFetch(fence, responder, read);
         } else {
             readBatcher.add(request.command().key(), read);
@@ -92,9 +94,10 @@ public final class ReplicaServer {
     }
 
     /** An epoch that moved only other ranges is fetched while the request runs, since that takes milliseconds. */
-    private boolean mustAwaitEpoch(Fence fence, Endpoint sender) {
-        long localEpoch = shard.metadata().refresh().getEpoch();
-        if (fence.getRequiredEpoch() > localEpoch) {
+    private boolean mustAwaitEpoch(Fence fence, PartitionKey key, Endpoint sender) {
+        ClusterMetadata metadata = shard.metadata().refresh();
+        long localEpoch = metadata.getEpoch();
+        if (fence.epoch() > localEpoch && fence.needsLaterEpoch(metadata, key)) {
             return true;
         }
         if (fence.epoch() > Math.max(localEpoch, requestedEpoch)) {

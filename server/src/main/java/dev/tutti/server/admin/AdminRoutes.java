@@ -63,7 +63,7 @@ final class AdminRoutes {
                 new Route("/health/live", Access.PUBLIC, _ -> HttpReply.ofJson(Map.of("state", target.getState()))),
                 new Route(AdminClient.READINESS_PATH, Access.PUBLIC, _ -> reportReadiness()),
                 new Route(AdminClient.METRICS_PATH, Access.QUERY, _ -> reportMetrics()),
-                Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getMonitor().getClusterStatus()),
+                Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getClusterStatus()),
                 Route.ofEndpoint(AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
                 Route.ofEndpoint(AdminEndpoint.HISTORY, _ -> target.getMonitor().getHistory()),
                 Route.ofEndpoint(
@@ -82,7 +82,9 @@ final class AdminRoutes {
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
                 createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),
                 createCommand(AdminEndpoint.TRUST_DISK, _ -> target.trustDisk()),
-                createCommand(AdminEndpoint.RECOVER_METADATA, _ -> getCluster().recoverMetadata()),
+                createCommand(
+                        AdminEndpoint.RECOVER_METADATA,
+                        _ -> target.getClusterForRemoval().recoverMetadata()),
                 createCommand(
                         AdminEndpoint.DECOMMISSION,
                         _ -> getCluster()

@@ -2,6 +2,7 @@ package dev.tutti.server.admin;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.replication.DataNode;
+import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.NodeState;
 import dev.tutti.server.monitoring.NodeMonitor;
 import java.util.concurrent.CompletableFuture;
@@ -17,11 +18,14 @@ public interface AdminTarget {
     NodeMonitor getMonitor();
 
     /**
-     * Also succeeds while the start waits for an epoch, which a lost acceptor can block until it is removed.
+     * Also succeeds while the start waits for an epoch, which a lost acceptor can block until it is removed or the metadata is recovered.
      *
      * @throws dev.tutti.server.api.AdminException at any other time before the node has joined its cluster
      */
     ClusterService getClusterForRemoval();
+
+    /** Succeeds whenever {@link #getClusterForRemoval} does. */
+    CompletableFuture<ClusterStatus> getClusterStatus();
 
     /** See {@link DataNode#overrideReadReadiness}. A node that waits to record its address only gets to vote. */
     CompletableFuture<?> trustDisk();

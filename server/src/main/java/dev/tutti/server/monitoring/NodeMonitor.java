@@ -3,10 +3,8 @@ package dev.tutti.server.monitoring;
 import dev.tutti.cluster.ClusterStatus.Member;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
 import dev.tutti.server.api.ClusterStatus;
-import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeState;
@@ -21,7 +19,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the questions of operators about this node and its cluster. Thread-safe; it works on the control loop. */
 public final class NodeMonitor {
@@ -45,18 +42,17 @@ public final class NodeMonitor {
     private final EventLoop loop;
     private final DataNode node;
     private final ReportCollector collector;
+    private final StatusCollector statusCollector;
     private final RequestMonitor requests;
     private final ServerFacts server;
     private final HistoryRecorder history = new HistoryRecorder();
     private final long startNanos = System.nanoTime();
 
-    /** Callers share the collection in progress, so that many open status pages cost the cluster no more than one. */
-    private @Nullable CompletableFuture<ClusterStatus> latestCollection;
-
     public NodeMonitor(EventLoop controlLoop, DataNode node, RequestMonitor requests, ServerFacts server) {
         loop = controlLoop;
         this.node = node;
         collector = new ReportCollector(node.getControlRpc());
+        statusCollector = new StatusCollector(loop, node.getControlRpc(), node.getCluster(), List.of());
         this.requests = requests;
         this.server = server;
     }
@@ -124,47 +120,8 @@ public final class NodeMonitor {
                         loop);
     }
 
-    /** Asks all live members at once. A member that does not answer in time appears without a report. */
     public CompletableFuture<ClusterStatus> getClusterStatus() {
-        return Futures.callOn(loop, () -> {
-            if (latestCollection == null || latestCollection.isDone()) {
-                latestCollection = collectClusterStatus();
-            }
-            return latestCollection;
-        });
-    }
-
-    private CompletableFuture<ClusterStatus> collectClusterStatus() {
-        String address = node.getControlRpc().getLocalEndpoint().address();
-        return node.getCluster()
-                .getStatus()
-                .thenComposeAsync(
-                        view -> describeMembers(view.members())
-                                .thenApply(members -> StatusSummarizer.summarize(
-                                        address, node.getCluster().getMetadata(), members)),
-                        loop);
-    }
-
-    private CompletableFuture<List<MemberStatus>> describeMembers(List<Member> members) {
-        List<String> liveAddresses = members.stream()
-                .filter(member -> member.status() != NodeStatus.DOWN)
-                .map(Member::address)
-                .toList();
-        return collector
-                .collectReports(liveAddresses)
-                .thenApply(reports -> members.stream()
-                        .map(member -> describeMember(member, reports.get(member.address())))
-                        .toList());
-    }
-
-    private static MemberStatus describeMember(Member member, @Nullable NodeReport report) {
-        return new MemberStatus(
-                member.address(),
-                member.rack(),
-                member.state().name(),
-                member.status() != NodeStatus.DOWN,
-                member.ownership(),
-                report);
+        return statusCollector.getClusterStatus();
     }
 
     private CompletableFuture<NodeSnapshot> takeSnapshot() {

@@ -37,6 +37,12 @@ public final class StatusSummarizer {
 
     public static ClusterStatus summarize(
             String reportingAddress, ClusterMetadata metadata, List<MemberStatus> members) {
+        return summarize(reportingAddress, metadata, members, List.of());
+    }
+
+    /** @param localWarnings of the reporting node; they come first */
+    static ClusterStatus summarize(
+            String reportingAddress, ClusterMetadata metadata, List<MemberStatus> members, List<String> localWarnings) {
         List<Summary> racks = members.stream()
                 .collect(Collectors.groupingBy(MemberStatus::rack, TreeMap::new, Collectors.toList()))
                 .entrySet()
@@ -54,6 +60,7 @@ public final class StatusSummarizer {
                 .toList();
         List<Transfer> moves = listMoves(metadata, reportsByNodeId);
         List<String> warnings = Stream.of(
+                        localWarnings.stream().map(warning -> reportingAddress + ": " + warning),
                         checkAcceptorMajority(acceptors, members).stream(),
                         groupWarnings(members).stream(),
                         checkRacks(metadata).stream(),

@@ -1,5 +1,6 @@
 package dev.tutti.simulator.cluster;
 
+import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
@@ -43,7 +44,7 @@ public final class SimulatedNode {
     private @Nullable String replacedAddress;
     private @Nullable SimulatedProcess process;
     private @Nullable DataNode dataNode;
-    private @Nullable ClusterService relocatingCluster;
+    private @Nullable ClusterMember relocatingCluster;
     private boolean isRetired;
     private boolean isLeaving;
 
@@ -188,6 +189,11 @@ public final class SimulatedNode {
     /** Returns whether the start has had to wait for an epoch and has not finished. Such a node accepts a removal. */
     public boolean isRelocating() {
         return relocatingCluster != null && !isServing();
+    }
+
+    /** Has the effect of trust-disk on a node whose start waits for an epoch. */
+    public CompletableFuture<Void> trustVotesWhileRelocating() {
+        return callOnControlLoop(Objects.requireNonNull(relocatingCluster, "the node is not relocating")::trustVotes);
     }
 
     CompletableFuture<ClusterMetadata> proposeWhileRelocating(RingChange.RemoveNode removal) {

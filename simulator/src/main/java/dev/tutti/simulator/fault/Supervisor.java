@@ -48,7 +48,7 @@ final class Supervisor {
         corruptNodes.add(node);
     }
 
-    /** Lets the node stop when an epoch records the shard count of another of its starts. */
+    /** Lets the node start again when an epoch records the shard count of another of its starts, as the server does. */
     void allowLateRelocation(SimulatedNode node) {
         reshardedNodes.add(node);
     }
@@ -113,7 +113,8 @@ final class Supervisor {
 
     private static boolean isStoppedByOtherShardCount(SimulatedNode node, Throwable failure) {
         Matcher matcher = RECORDED_SHARD_COUNT.matcher(String.valueOf(failure.getMessage()));
-        return failure instanceof MembershipException
+        return failure instanceof MembershipException exception
+                && exception.isResolvedByRestart()
                 && matcher.find()
                 && Integer.parseInt(matcher.group(1)) != node.getShardCount();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.DataNode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
@@ -44,5 +45,33 @@ class LostAcceptorTest {
         assertThat(scenario.cluster.listNodes(
                         node -> scenario.getCopy(node, key).equals(List.of(1))))
                 .hasSize(3);
+    }
+
+    @Test
+    void removesLostAcceptorAfterTrustDiskOnNodesThatWaitToRecordTheirShardCounts() {
+        Scenario scenario = Scenario.createWithTimedProofs(true, 1, 4, 3);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        int lostNodeId = scenario.cluster.getLatestMetadata().getAcceptorIds().getFirst();
+        scenario.cluster.listNodes(node -> node.getNodeId() == lostNodeId).forEach(SimulatedNode::retire);
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.changeShardCount(node.getShardCount() + 1);
+            node.start();
+        }
+        scenario.simulation.runFor(OUTAGE_DURATION);
+        assertThat(scenario.cluster.getNodes()).hasSize(3).allMatch(SimulatedNode::isRelocating);
+
+        // A waiting node cannot tell whether it holds its ranges, so the removal needs the operator's word for that.
+        scenario.cluster.getNodes().forEach(node -> scenario.simulation.await(node.trustVotesWhileRelocating()));
+        scenario.simulation.runFor(OUTAGE_DURATION);
+        scenario.cluster
+                .getNodes()
+                .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
+        scenario.cluster.apply(new RingChange.RemoveNode(lostNodeId));
+
+        scenario.converge();
+        assertThat(scenario.cluster.getLatestMetadata().getNode(lostNodeId)).isNull();
+        scenario.requireAllCopies(key, 1);
     }
 }

@@ -1,0 +1,95 @@
+package dev.tutti.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tutti.cli.TuttiCommand;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.AdminJson;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Removes a node against one mock of the admin API, which answers both for --host and for the node that is down. */
+@Timeout(30)
+class RemoveNodeCommandTest {
+    private static final String ADDRESS = "127.0.0.1";
+
+    private final StringWriter output = new StringWriter();
+    private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+
+    @Test
+    void refusesNodeThatIsCutOffButServesClients() throws IOException {
+        assertThat(runCommand(HttpURLConnection.HTTP_OK)).isOne();
+        assertThat(output.toString()).contains(ADDRESS, "still serves clients");
+        assertThat(requestedPaths).doesNotContain(AdminEndpoint.REMOVE_NODE.path());
+    }
+
+    @Test
+    void removesNodeThatServesNoClients() throws IOException {
+        assertThat(runCommand(HttpURLConnection.HTTP_UNAVAILABLE)).isZero();
+        assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
+    }
+
+    private int runCommand(int readinessCode) throws IOException {
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(ADDRESS), 0), 0, "/", exchange -> {
+                    String path = exchange.getRequestURI().getPath();
+                    requestedPaths.add(path);
+                    byte[] body =
+                            AdminJson.encode(path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : Map.of());
+                    exchange.sendResponseHeaders(
+                            path.equals(AdminClient.READINESS_PATH) ? readinessCode : HttpURLConnection.HTTP_OK,
+                            body.length);
+                    exchange.getResponseBody().write(body);
+                    exchange.close();
+                });
+        server.start();
+        try {
+            String[] arguments = {
+                "remove-node",
+                "--no-wait",
+                "--host=" + ADDRESS,
+                "--port=" + server.getAddress().getPort(),
+                ADDRESS
+            };
+            var writer = new PrintWriter(output, true);
+            return TuttiCommand.createCommandLine(arguments)
+                    .setOut(writer)
+                    .setErr(writer)
+                    .execute(arguments);
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    private static ClusterStatus createStatus() {
+        var summary = new ClusterStatus.Summary("rack1", 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+        return new ClusterStatus(
+                ADDRESS,
+                1,
+                4,
+                new ClusterStatus.Verdict(ClusterStatus.Severity.OUTAGE, ""),
+                List.of(),
+                summary,
+                List.of(summary),
+                List.of(new MemberStatus(ADDRESS, "rack1", "NORMAL", false, 1, null)),
+                List.of(),
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of());
+    }
+}
