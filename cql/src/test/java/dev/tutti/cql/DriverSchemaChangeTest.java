@@ -2,6 +2,7 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.protocol.internal.Message;
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.request.Batch;
 import com.datastax.oss.protocol.internal.request.Execute;
@@ -10,6 +11,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
+import com.datastax.oss.protocol.internal.response.Result;
 import com.datastax.oss.protocol.internal.response.error.Unprepared;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
@@ -308,5 +310,37 @@ class DriverSchemaChangeTest {
 
         assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
                 .contains("clearPrepared");
+    }
+
+    @Test
+    void reportsNoChangeToNodeJsForRepeatedEvictionsAfterAnAddedField() {
+        CqlService service =
+                node.createService(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 20, 16 << 10, false, false));
+        TestClient client = connect(service, Driver.NODE_JS);
+        TestClient other = connect(service, Driver.JAVA_4);
+        ByteBuffer point = ByteBuffer.allocate(12)
+                .putInt(Integer.BYTES)
+                .putInt(1)
+                .putInt(-1)
+                .flip();
+        Execute execute = TestClient.createExecute(client.prepare(UPDATE_POINT), point);
+        operator.run("ALTER TYPE point ADD y int");
+
+        int evictionCount = 0;
+        for (int round = 0; round < 1_000 && evictionCount < 50; round++) {
+            // The cache keeps what is used most often.
+            for (int count = 0; count < 200; count++) {
+                other.prepare("SELECT v FROM t WHERE k = " + (12 * round + count % 12));
+            }
+            node.simulation.runFor(Duration.ofMillis(100));
+            Message response = client.call(execute);
+            if (response instanceof Unprepared) {
+                evictionCount++;
+                client.prepare(UPDATE_POINT);
+            } else {
+                assertThat(response).isInstanceOf(Result.class);
+            }
+        }
+        assertThat(evictionCount).isEqualTo(50);
     }
 }

@@ -69,7 +69,7 @@ final class PreparedIds {
             if (report.keepsId && (report.id.fieldVersion() == id.fieldVersion() || driver.encodesAllFields())) {
                 id = report.id;
             }
-            if (id.equals(report.id)) {
+            if (id.equals(report.id) || report.wasUnknown) {
                 report.futileRetryCount = 0;
             }
             report.wasPrepared = true;
@@ -130,6 +130,7 @@ final class PreparedIds {
         Report report = reports.addReport(id, statements.getSchemaEpoch());
         // The Node.js driver reads an id only when it has none.
         report.keepsId = keepsId && driver != DriverKind.NODE_JS;
+        report.wasUnknown = !statements.containsPrepared(id.key());
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (report.prepareCount != prepareCount && report.futileRetryCount++ == 0) {
             report.firstFutileRetryNanos = nowNanos;

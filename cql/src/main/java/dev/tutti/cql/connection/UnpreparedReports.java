@@ -31,13 +31,16 @@ final class UnpreparedReports {
         /** Whether a PREPARE that yields the key of id is answered with id. */
         boolean keepsId;
 
+        /** Whether the node did not know the key of id at the last report, as after an eviction. */
+        boolean wasUnknown;
+
         /** Whether any PREPARE has yielded the key of id. */
         boolean wasPrepared;
 
         /** The connection's count of PREPARE results at the last report. */
         long prepareCount;
 
-        /** How often id came back after a PREPARE, since one last yielded id. */
+        /** How often id came back after a PREPARE, since one last yielded id or its unknown key. */
         int futileRetryCount;
 
         long firstFutileRetryNanos;
