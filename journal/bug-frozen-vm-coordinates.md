@@ -12,8 +12,7 @@ but the coordinator retried with a new stamp and the old timestamp and expiry.
 `cluster.max_clock_offset` ends the lease. If it is ahead of the wall clock by twice that, the clock is untrusted until it has been measured again.
 A write that the local replica alone acknowledges checks the trust again when it is durable.
 
-**What remains.** Until the first message of a peer arrives, the node's state is exactly that of before the pause, so no check can differ. A request that
-only the local replica answers in that time uses the old time. Waiting for a peer in every such request would end ONE's availability in a partition.
+Requests before the first message of a peer needed [a second fix](bug-resumed-vm-before-first-message.md).
 
 **Cost.** When one node's two clocks jump ahead, its peers may refuse requests for one round trip.
 

@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
- * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult}
+ * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
+ *           the trusted wall time or Long.MIN_VALUE (8 bytes; older releases omit and ignore it)
  * </pre>
  */
 public final class ReplicaServer {
@@ -171,6 +172,7 @@ public final class ReplicaServer {
                     .writeByte(status.ordinal())
                     .writeVarLong(detail);
             result.writeTo(message);
+            message.writeLong(shard.cluster().getClock().getMinWallMicros());
             boolean isSent = shard.transport().send(coordinator, type, message);
             message.clear();
             return isSent;

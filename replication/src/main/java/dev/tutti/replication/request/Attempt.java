@@ -91,7 +91,32 @@ abstract class Attempt implements ReplicaResponder {
     /** Receives the local replica's response. */
     @Override
     public final void respond(ReplicaStatus status, long detail, ReadResult result) {
+        if (status != ReplicaStatus.OK
+                || !isAwaiting(route.localSlot)
+                || !isSatisfied(1 << route.localSlot)
+                || !request.dependsOnTime(result)) {
+            receive(route.localSlot, status, detail, result);
+            return;
+        }
+        // No other replica has to answer, so none would reveal that the request's time is wrong.
+        if (!coordinator.shard.cluster().isClockTrusted()) {
+            failForUntrustedClock();
+        } else if (coordinator.pauseGuard.canCheckClock()) {
+            coordinator.pauseGuard.checkClock(isClockBehind -> {
+                if (isClockBehind) {
+                    failForUntrustedClock();
+                }
+                receive(route.localSlot, status, detail, result);
+            });
+            return;
+        }
         receive(route.localSlot, status, detail, result);
+    }
+
+    final void failForUntrustedClock() {
+        if (isActive) {
+            request.fail(request.describeUntrustedClock());
+        }
     }
 
     /** Returns the coordinator's message buffer, holding the header of a request to the slot. */

@@ -41,6 +41,7 @@ public final class Coordinator {
     final PeerProber prober;
     final WriteReadiness writeReadiness;
     final FullDiskMonitor fullDisks;
+    final PauseGuard pauseGuard;
     final StampClock stampClock;
     final HedgePolicy hedgePolicy;
     final long timeoutNanos;
@@ -83,6 +84,7 @@ public final class Coordinator {
         listings = new AdmissionQueue<>(
                 shard.loop(), Math.ceilDiv(maxStartedBytes, BYTES_PER_LISTING), settings.timeout());
         stampClock = new StampClock(shard.loop().getClock(), shard.cluster().getClock(), maxClockOffsetMicros);
+        pauseGuard = new PauseGuard(shard, timeoutNanos, maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
         shard.transport().setHandler(MessageType.WRITE_RESPONSE, (_, payload) -> handleResponse(payload));
@@ -193,11 +195,14 @@ public final class Coordinator {
     private void handleResponse(ByteReader payload) {
         Attempt attempt = attempts.get(payload.readLong());
         if (attempt != null) {
-            attempt.receive(
-                    payload.readUnsignedByte(),
-                    ReplicaStatus.readFrom(payload),
-                    payload.readVarLong(),
-                    ReadResult.readFrom(payload));
+            int slot = payload.readUnsignedByte();
+            ReplicaStatus status = ReplicaStatus.readFrom(payload);
+            long detail = payload.readVarLong();
+            ReadResult result = ReadResult.readFrom(payload);
+            if (payload.hasRemaining() && pauseGuard.isClockBehind(payload.readLong())) {
+                attempt.failForUntrustedClock();
+            }
+            attempt.receive(slot, status, detail, result);
         }
     }
 

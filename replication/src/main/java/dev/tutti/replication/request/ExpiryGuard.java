@@ -43,9 +43,10 @@ record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
     }
 
     private boolean dependsOnTime(@Nullable ReadResult result) {
-        if (result == null) {
-            return false;
-        }
+        return result != null && hasExpiryBetween(result, minSeconds, maxSeconds);
+    }
+
+    static boolean hasExpiryBetween(ReadResult result, long minSeconds, long maxSeconds) {
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
             for (atom.reset(row); atom.next(); ) {

@@ -98,6 +98,16 @@ final class ReadRequest extends Request<ReadResult> {
     }
 
     @Override
+    boolean dependsOnTime(ReadResult result) {
+        return listing != null || ExpiryGuard.hasExpiryBetween(result, command.nowSeconds(), Long.MAX_VALUE);
+    }
+
+    @Override
+    RequestFailure describeUntrustedClock() {
+        return UNTRUSTED_CLOCK;
+    }
+
+    @Override
     String describeShortfall(String cause) {
         return "The read did not reach consistency level " + consistency + ": " + cause;
     }

@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.EventLoop;
@@ -44,6 +45,12 @@ abstract class Request<T> {
 
     /** Returns the client's message for a consistency level that was not met for the given cause. */
     abstract String describeShortfall(String cause);
+
+    /** Returns whether the request, to which a replica has answered with result, could end differently at a later time. */
+    abstract boolean dependsOnTime(ReadResult result);
+
+    /** Returns the failure of a request that was sent by a clock that peers have since refuted. */
+    abstract RequestFailure describeUntrustedClock();
 
     final void start() {
         coordinator.inFlightCount++;

@@ -50,22 +50,12 @@ final class WriteAttempt extends Attempt {
     @Override
     void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         if (status == ReplicaStatus.OK) {
-            if (slot == route.localSlot) {
-                failIfClockUntrusted();
-            }
             handleAcknowledgement(slot);
         } else {
             handleRefusal(slot, status, detail);
         }
         if (isActive() && (awaitedMask == 0 || (write.isFinished() && coordinator.isRetainingTooMuch()))) {
             deactivate();
-        }
-    }
-
-    /** If the local replica alone meets the level, no other has checked the write's time, and a peer may have refuted it. */
-    private void failIfClockUntrusted() {
-        if (isSatisfied(1 << route.localSlot) && !coordinator.shard.cluster().isClockTrusted()) {
-            write.fail(new RequestFailure.Failed(1, 0, 1, write.describeShortfall(Request.UNTRUSTED_CLOCK.message())));
         }
     }
 

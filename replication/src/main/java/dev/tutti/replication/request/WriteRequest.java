@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadResult;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,16 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
         }
         coordinator.shard.loop().requireSuccess(report.thenRun(() -> retry(refusal)));
         return null;
+    }
+
+    @Override
+    boolean dependsOnTime(ReadResult result) {
+        return true;
+    }
+
+    @Override
+    RequestFailure describeUntrustedClock() {
+        return new RequestFailure.Failed(1, 0, 1, describeShortfall(UNTRUSTED_CLOCK.message()));
     }
 
     @Override

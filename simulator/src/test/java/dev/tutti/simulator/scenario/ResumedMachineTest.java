@@ -1,0 +1,84 @@
+package dev.tutti.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A node that was paused with all its clocks gets a request before any gossip or round has reached it. */
+class ResumedMachineTest {
+    private static final String INSERT = "INSERT INTO music.pairs (key, value) VALUES (1, 1) USING TTL 3";
+    private static final String SELECT = "SELECT value FROM music.pairs WHERE key = 1";
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNode resumed = scenario.getNode(2);
+    private final CqlClient client = new FrontEnds(scenario.cluster).connect(resumed, 0, FrontEnds.ADMINISTRATOR);
+
+    @BeforeEach
+    void insertExpiringRow() {
+        requireSuccess(ConsistencyLevel.QUORUM, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
+        requireSuccess(ConsistencyLevel.ALL, INSERT);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE", "QUORUM"})
+    void returnsNoValueThatExpiredDuringThePause(ConsistencyLevel consistency) {
+        pauseWithClocks();
+
+        assertThat(executeStatement(consistency, SELECT).values()).isEmpty();
+        assertThat(executeStatement(consistency, "SELECT value FROM music.pairs")
+                        .values())
+                .isEmpty();
+    }
+
+    @Test
+    void acknowledgesNoWriteThatHasExpiredAlready() {
+        pauseWithClocks();
+
+        assertThat(executeStatement(ConsistencyLevel.ONE, INSERT).isSuccess()).isFalse();
+    }
+
+    @Test
+    void waitsForPeerOnlyOnceWhenCutOff() {
+        scenario.isolateNode(resumed);
+        requireSuccess(ConsistencyLevel.ONE, INSERT);
+        long startNanos = scenario.simulation.getNowNanos();
+
+        requireSuccess(ConsistencyLevel.ONE, INSERT);
+        assertThat(executeStatement(ConsistencyLevel.ONE, SELECT).values()).containsExactly(1);
+
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(50));
+    }
+
+    private void pauseWithClocks() {
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> !message.isLocal()
+                        && (message.target().shard() == Endpoint.CONTROL_SHARD
+                                || message.getRpcMethod().matches("(round|pull|transfer).*")));
+        scenario.simulation.runFor(Duration.ofMillis(20));
+        resumed.getProcess().pause();
+        resumed.getMachine().getClock().setRate(0, false);
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        resumed.getMachine().getClock().setRate(1, false);
+        resumed.getProcess().resume();
+    }
+
+    private void requireSuccess(ConsistencyLevel consistency, String text) {
+        assertThat(executeStatement(consistency, text).message()).as(text).isEmpty();
+    }
+
+    private CqlResponse executeStatement(ConsistencyLevel consistency, String text) {
+        return scenario.simulation.await(client.execute(consistency, text));
+    }
+}
