@@ -12,7 +12,8 @@ Ignoring starting nodes altogether would bring the earlier bug back, in which th
 
 **Cost.** An image that was restored with its marker, and already serves beside a stale peer, goes on until a better-informed peer has opened its storage.
 
-**What remains.** A node that restarts while the failing one already gossips waits until gossip has that one down. It cannot tell this from a slow start of the only peer
-that could refute its marker. `tutti status` names the node to stop.
+**A node that restarts while the failing one already gossips** still waited, because gossip cannot tell that from a slow start of the only peer that could refute its marker.
+It now asks each starting peer for its boot id (`FailedStarts`). A changed id shows that the peer was down in between, which is the state in which the proof counts anyway,
+so no assumption is added. A timeout was rejected: it would end the wait for a slow start too. That node waits for one cycle of the failing one, and for a start that hangs without limit.
 
-**Test.** `RestartRecoveryTest.keepsQuorumByMarkerWhileStartOfThirdReplicaKeepsFailing`.
+**Tests.** `RestartRecoveryTest.keepsQuorumByMarkerWhileStartOfThirdReplicaKeepsFailing`, `FailingStartTest`.

@@ -409,6 +409,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
+    public CompletableFuture<Long> fetchBootId(int nodeId) {
+        return Futures.callOn(context.loop(), () -> gossiper.fetchBootId(nodeId));
+    }
+
+    @Override
     public void setLocalStatus(NodeStatus status) {
         context.loop().execute(() -> gossiper.announceStatus(status));
     }

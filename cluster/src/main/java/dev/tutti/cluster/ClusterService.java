@@ -99,6 +99,9 @@ public interface ClusterService {
     /** Returns DOWN for a node that is not a member. One array read. */
     NodeStatus getNodeStatus(int nodeId);
 
+    /** Asks a member for the random id of its current start. Fails with {@link dev.tutti.core.runtime.RpcException}. */
+    CompletableFuture<Long> fetchBootId(int nodeId);
+
     default boolean isAlive(int nodeId) {
         return getNodeStatus(nodeId) != NodeStatus.DOWN;
     }

@@ -141,6 +141,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public CompletableFuture<Long> fetchBootId(int nodeId) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public void setLocalStatus(NodeStatus status) {
         throw new UnsupportedOperationException();
     }

@@ -27,10 +27,11 @@ public final class ClockMonitor {
 
     /**
      * @param originMicros the peer's wall time minus the elapsed time
+     * @param estimateOriginMicros the peer's estimate of the cluster clock minus the elapsed time
      * @param sendMicros the elapsed time at which the exchange began
      * @param driftMicros the value of the drift bound when it ended
      */
-    private record Sample(long originMicros, long sendMicros, long driftMicros) {}
+    private record Sample(long originMicros, long estimateOriginMicros, long sendMicros, long driftMicros) {}
 
     private final Clock clock;
     private final long maxOffsetMicros;
@@ -76,9 +77,11 @@ public final class ClockMonitor {
         return measureLocalClock() - (sorted.length == 0 ? announcedSample : sorted[sorted.length / 2]);
     }
 
-    /** Returns the latest wall time that more than half of this node and the measured peers have reached. */
-    long computeMajorityWallMicros() {
-        long[] sorted = LongStream.concat(streamPeerOrigins(), LongStream.of(measureLocalClock()))
+    /** Returns the latest time that more than half of this node and the measured peers have reached by either clock. */
+    long computeMajorityMicros() {
+        LongStream peerOrigins =
+                Stream.of(samples).mapToLong(sample -> Math.max(sample.originMicros(), sample.estimateOriginMicros()));
+        long[] sorted = LongStream.concat(peerOrigins, LongStream.of(measureLocalClock()))
                 .sorted()
                 .toArray();
         return sorted[(sorted.length - 1) / 2] + getElapsedMicros();
@@ -207,18 +210,21 @@ public final class ClockMonitor {
     public void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
-            samples = new Sample[] {createSample(announcedSample, getElapsedMicros())};
+            samples = new Sample[] {createSample(announcedSample, announcedSample, getElapsedMicros())};
         }
         isOnlyMember = newValue;
     }
 
-    /** Records a peer's wall time, read between sendNanos and now. A slow exchange says too little and is ignored. */
-    void recordSample(int nodeId, long peerWallMicros, long sendNanos) {
+    /** Records a peer's clocks, read between sendNanos and now. A slow exchange says too little and is ignored. */
+    void recordSample(int nodeId, long peerWallMicros, long peerEstimateMicros, long sendNanos) {
         long roundTripNanos = clock.getMonotonicNanos() - sendNanos;
         if (TimeUnit.NANOSECONDS.toMicros(roundTripNanos) <= maxOffsetMicros / 2) {
             continueDriftBound(getElapsedMicros(), tickTimeoutMicros);
-            long originMicros = peerWallMicros - toElapsedMicros(sendNanos + roundTripNanos / 2);
-            samplesByNodeId.putLast(nodeId, createSample(originMicros, toElapsedMicros(sendNanos)));
+            long readMicros = toElapsedMicros(sendNanos + roundTripNanos / 2);
+            samplesByNodeId.putLast(
+                    nodeId,
+                    createSample(
+                            peerWallMicros - readMicros, peerEstimateMicros - readMicros, toElapsedMicros(sendNanos)));
             if (samplesByNodeId.size() > MAX_SAMPLE_COUNT) {
                 samplesByNodeId.pollFirstEntry();
             }
@@ -226,8 +232,9 @@ public final class ClockMonitor {
         }
     }
 
-    private Sample createSample(long originMicros, long sendMicros) {
-        return new Sample(originMicros, sendMicros, driftBound.getDriftMicros(getElapsedMicros()));
+    private Sample createSample(long originMicros, long estimateOriginMicros, long sendMicros) {
+        return new Sample(
+                originMicros, estimateOriginMicros, sendMicros, driftBound.getDriftMicros(getElapsedMicros()));
     }
 
     void removeSamples(IntPredicate isObsolete) {

@@ -160,7 +160,7 @@ public final class ClusterClock {
         if (estimateMicros != UNKNOWN) {
             detectPause(peerEstimateMicros, estimateMicros);
             // One peer cannot move this clock past the wall time. Once it is past, the wall time is no bound.
-            long wallMicros = Math.max(clock.getWallMicros(), monitor.computeMajorityWallMicros());
+            long wallMicros = Math.max(clock.getWallMicros(), monitor.computeMajorityMicros());
             if (estimateMicros <= wallMicros + maxOffsetMicros) {
                 adoptedMicros = Math.min(adoptedMicros, wallMicros);
             }

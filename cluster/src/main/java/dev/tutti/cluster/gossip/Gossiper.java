@@ -100,6 +100,10 @@ public final class Gossiper {
         neighbours.getAllIds().forEach(this::contactNeighbour);
     }
 
+    public CompletableFuture<Long> fetchBootId(int nodeId) {
+        return exchange.fetchBootId(nodeId, context.toNanos(PROBE_TIMEOUT_INTERVALS));
+    }
+
     private void handleMetadata(ClusterMetadata metadata) {
         overlay = new Overlay(metadata.getNodes(), context.localNodeId());
         table.removeNodes(metadata::isNodeRemoved);

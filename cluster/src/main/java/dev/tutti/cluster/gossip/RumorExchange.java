@@ -87,7 +87,12 @@ final class RumorExchange {
 
     /** Probes a member without exchanging rumors. Never fails. */
     CompletableFuture<Boolean> checkReachable(int nodeId, long timeoutNanos) {
-        return sendPing(nodeId, 0, Long.MAX_VALUE, NO_RUMORS, timeoutNanos).handle((_, failure) -> failure == null);
+        return fetchBootId(nodeId, timeoutNanos).handle((_, failure) -> failure == null);
+    }
+
+    /** Probes a member without exchanging rumors. Fails with an RpcException. */
+    CompletableFuture<Long> fetchBootId(int nodeId, long timeoutNanos) {
+        return sendPing(nodeId, 0, Long.MAX_VALUE, NO_RUMORS, timeoutNanos).thenApply(Ack::bootId);
     }
 
     private CompletableFuture<Ack> sendPing(
@@ -115,7 +120,7 @@ final class RumorExchange {
                     // A shard that sees the clock confirmed by this peer must also see the peer alive.
                     mergeRumors(ack.rumors());
                     lease.recordPeerEpoch(ack.epoch());
-                    clockMonitor.recordSample(nodeId, ack.wallMicros(), sendNanos);
+                    clockMonitor.recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
                     clusterClock.adoptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());
                     return ack;

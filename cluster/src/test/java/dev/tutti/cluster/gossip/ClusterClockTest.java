@@ -186,7 +186,8 @@ class ClusterClockTest implements Clock {
     private void recordPeerErrors(long... errorsMicros) {
         peerErrorsMicros = errorsMicros;
         for (int nodeId = 0; nodeId < errorsMicros.length; nodeId++) {
-            monitor.recordSample(nodeId, START + elapsedMicros + errorsMicros[nodeId], getMonotonicNanos());
+            monitor.recordSample(
+                    nodeId, START + elapsedMicros + errorsMicros[nodeId], ClusterClock.UNKNOWN, getMonotonicNanos());
         }
     }
 

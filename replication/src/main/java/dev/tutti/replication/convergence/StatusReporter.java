@@ -156,7 +156,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
                         ? "restarted with a proven disk, so they answer when a quorum needs them"
                         : "restarted, and the marker counts once the disk is checked by "
                                 + String.join(", ", markerChecks.listAwaitedAddresses())
-                                + " (stop a node whose start hangs or keeps failing)";
+                                + " (stop a node whose start hangs)";
             case FILL_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
@@ -164,6 +164,10 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
         };
         if (table.isAwaitingEpochConfirmation(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
+        }
+        if (replica.getState() == ReplicaState.UNCONFIRMED && context.storage().isDiskFull()) {
+            reason +=
+                    "; the disk is too full to pull them, so add space or nodes, or run `tutti trust-disk` if it is no old copy";
         }
         List<String> unreachable = table.getPeers().stream()
                 .filter(peer -> !peer.isReachable() && !peer.isDeclaredDead())

@@ -2,9 +2,12 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import java.time.Duration;
 import java.util.List;
@@ -33,6 +36,22 @@ class FullDiskTest {
         disks.forEach(SimulatedDisk::clearFaults);
         scenario.simulation.runFor(Duration.ofSeconds(2));
         assertThat(writeValue(4)).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    void movesRangesAwayFromRebootedNodeThatCannotPull() {
+        SimulatedNode full = scenario.getNode(2);
+        scenario.pauseRepair();
+        scenario.writeOnlyTo(List.of(scenario.getNode(0), full), key, scenario.createValue(0, 1));
+        scenario.rebootWithoutPulls(List.of(full));
+        SimulatedNode joiner = scenario.cluster.addNode(full.getRack());
+        joiner.start();
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(joiner.findMember()).extracting(NodeInfo::state).isEqualTo(NodeState.NORMAL);
+        scenario.resumePulls();
+        scenario.converge();
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
     private Outcome writeValue(int value) {

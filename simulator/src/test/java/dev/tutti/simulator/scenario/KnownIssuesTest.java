@@ -3,7 +3,6 @@ package dev.tutti.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -78,37 +77,6 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("QUORUM read from the intact replicas")
-    void keepsQuorumAfterRestartWhileStartOfThirdReplicaKeepsFailing() {
-        Scenario scenario = Scenario.createWithTimedProofs(false, 1, 3, 3);
-        SimulatedNode restarted = scenario.getNode(0);
-        SimulatedNode failing = scenario.getNode(2);
-        PartitionKey key = scenario.createKey(0);
-        scenario.writeToAll(key, scenario.createValue(0, 1));
-        // Each start of the failing node gossips, but its shards exchange no message.
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> !message.isLocal()
-                        && Stream.of(message.sender(), message.target())
-                                .anyMatch(endpoint -> endpoint.address().equals(failing.getAddress())
-                                        && endpoint.shard() != Endpoint.CONTROL_SHARD));
-        failing.getMachine().killProcess();
-        restarted.getMachine().killProcess();
-        failing.start();
-        restarted.start();
-        for (int startIndex = 0; startIndex < 10; startIndex++) {
-            failing.getMachine().killProcess();
-            failing.start();
-            scenario.simulation.runFor(Duration.ofSeconds(2));
-        }
-
-        var atoms = scenario.simulation.await(
-                new Client(scenario.cluster, scenario.getNode(1), 0).read(key, ConsistencyLevel.QUORUM));
-
-        assertThat(atoms).as("QUORUM read from the intact replicas").isNotNull();
-    }
-
-    @Test
     @ExpectedFailure("QUORUM writes beside three responsive replicas")
     void acknowledgesQuorumWritesWhileTwoJoinersAreSlow() {
         var scenario = new Scenario(1, 3, 3);
@@ -131,6 +99,21 @@ class KnownIssuesTest {
         assertThat(outcomes)
                 .as("QUORUM writes beside three responsive replicas")
                 .containsOnly(Outcome.ACKNOWLEDGED);
+    }
+
+    @Test
+    @ExpectedFailure("QUORUM read with all nodes up")
+    void readsAtQuorumAfterRebootOfTwoFullReplicas() {
+        var scenario = new Scenario(1, 3, 3);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.rebootWithoutPulls(List.of(scenario.getNode(1), scenario.getNode(2)));
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        var atoms = scenario.simulation.await(
+                new Client(scenario.cluster, scenario.getNode(0), 0).read(key, ConsistencyLevel.QUORUM));
+
+        assertThat(atoms).as("QUORUM read with all nodes up").isNotNull();
     }
 
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {

@@ -43,6 +43,7 @@ final class Scenario {
     final Simulation simulation;
     final SimulatedCluster cluster;
     private List<SimulatedNode> reachableReplicas = List.of();
+    private List<String> addressesWithoutPulls = List.of();
     private boolean isRepairPaused;
     private boolean areHintsPaused;
 
@@ -240,6 +241,19 @@ final class Scenario {
         simulation.runUntil(node::isServing);
     }
 
+    /** Reboots nodes whose pulls all fail from then on, as on a full disk, until {@link #resumePulls}. */
+    void rebootWithoutPulls(List<SimulatedNode> nodes) {
+        addressesWithoutPulls = nodes.stream().map(SimulatedNode::getAddress).toList();
+        nodes.forEach(node -> node.getMachine().losePower());
+        resumeRepair();
+        nodes.forEach(SimulatedNode::start);
+        simulation.runUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing));
+    }
+
+    void resumePulls() {
+        addressesWithoutPulls = List.of();
+    }
+
     /** Runs step repeatedly until the ring is stable, so that it falls into every phase of a move. */
     void repeatUntilSettled(Runnable step) {
         long startMicros = getTimestamp();
@@ -285,7 +299,10 @@ final class Scenario {
                                     node.getAddress().equals(message.target().address()));
         }
         String method = message.getRpcMethod();
-        return (areHintsPaused && method.startsWith("hints.")) || (isRepairPaused && method.startsWith("round"));
+        return (areHintsPaused && method.startsWith("hints."))
+                || (method.equals("pull.open")
+                        && addressesWithoutPulls.contains(message.sender().address()))
+                || (isRepairPaused && method.startsWith("round"));
     }
 
     private static List<Integer> getValues(List<Atom> atoms) {

@@ -101,6 +101,29 @@ class SharedClockFaultTest {
     }
 
     @Test
+    void nodeThatWasCutOffFollowsClusterClockThatMostNodesMovedAhead() {
+        var scenario = new Scenario(1, 3, 3);
+        List<SimulatedNode> fastNodes = scenario.cluster.getNodes().subList(0, 2);
+        scenario.isolateNode(scenario.getNode(2));
+        fastNodes.forEach(node -> node.getMachine().getClock().setRate(1.09, false));
+        scenario.simulation.runFor(Duration.ofMinutes(5));
+        fastNodes.forEach(node -> node.getMachine().getClock().setRate(1, false));
+        setClockError(fastNodes, Duration.ZERO);
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runFor(RECOVERY_LIMIT);
+
+        PartitionKey key = scenario.createKey(0);
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            long timestamp = scenario.getTimestamp() + TimeUnit.MINUTES.toMicros(1);
+            assertThat(scenario.write(node, ConsistencyLevel.ALL, key, Atom.ofRowTombstone(0, 0, timestamp)))
+                    .as("a write through %s", node)
+                    .isEqualTo(Outcome.ACKNOWLEDGED);
+        }
+    }
+
+    @Test
     void schemaChangesDuringAJumpNeitherHideNorRefuseLaterWrites() {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class MarkerChecks {
     private static final int CONTACT_TIMEOUT_COUNT = 3;
 
     private final ClusterService cluster;
+    private final FailedStarts failedStarts;
     private final Clock clock;
     private final long contactTimeoutNanos;
 
@@ -39,6 +41,7 @@ public final class MarkerChecks {
 
     public MarkerChecks(ClusterService cluster, Clock clock, ConvergenceSettings settings, int shardCount) {
         this.cluster = cluster;
+        failedStarts = new FailedStarts(cluster);
         this.clock = clock;
         contactTimeoutNanos = CONTACT_TIMEOUT_COUNT * settings.getRoundTimeoutNanos();
         uncheckedNodesByShard = new AtomicReferenceArray<>(shardCount);
@@ -57,8 +60,14 @@ public final class MarkerChecks {
         if (!nodes.equals(uncheckedNodesByShard.getAndSet(shard, nodes))) {
             updateSummary();
         }
-        if (isCheckedByPeer && !isProofInUse && mayServe()) {
-            isProofInUse = true;
+        if (isCheckedByPeer && !isProofInUse) {
+            nodes.stream()
+                    .filter(node -> cluster.getNodeStatus(node.nodeId()) == NodeStatus.STARTING)
+                    .forEach(node -> failedStarts.probeNode(node.nodeId()));
+            // Between two starts a node was down, which lets the proof count although gossip was too slow to say so.
+            if (areAllUnreachable(nodeId -> !failedStarts.hasFailed(nodeId))) {
+                isProofInUse = true;
+            }
         }
     }
 
@@ -74,7 +83,7 @@ public final class MarkerChecks {
      * withdraws it only by a message of its shards, since a start that hangs or keeps failing never checks the disk.
      */
     boolean mayServe() {
-        return !hasUncheckedNode || areAllUnreachable(!isProofInUse);
+        return !hasUncheckedNode || areAllUnreachable(_ -> !isProofInUse);
     }
 
     /**
@@ -82,7 +91,7 @@ public final class MarkerChecks {
      * count, since its shards may wait for the epoch that records its address or shard count.
      */
     boolean mayVote() {
-        return !hasUncheckedNode || areAllUnreachable(false);
+        return !hasUncheckedNode || areAllUnreachable(_ -> false);
     }
 
     /** Returns the addresses of the nodes for which the proof is withdrawn. */
@@ -103,14 +112,14 @@ public final class MarkerChecks {
                 .anyMatch(nodes -> nodes == null || !nodes.isEmpty());
     }
 
-    private boolean areAllUnreachable(boolean includesStarting) {
+    private boolean areAllUnreachable(IntPredicate countsWhileStarting) {
         for (int shard = 0; shard < getShardCount(); shard++) {
             List<UncheckedNode> nodes = uncheckedNodesByShard.get(shard);
             if (nodes == null) {
                 return false;
             }
             for (UncheckedNode node : nodes) {
-                if (isReachable(node, includesStarting)) {
+                if (isReachable(node, countsWhileStarting.test(node.nodeId()))) {
                     return false;
                 }
             }

@@ -45,9 +45,22 @@ public final class ReadinessRules {
         int coveredCount = (int) Arrays.stream(task.sources())
                 .filter(nodeId -> isCovered(replica, nodeId, requiredStamp))
                 .count();
-        return replica.getStep() == Step.ROUNDS
-                && coveredCount >= Math.min(task.requiredSourceCount(), task.sources().length)
+        boolean hasEnoughSources = coveredCount >= Math.min(task.requiredSourceCount(), task.sources().length)
                 && Arrays.stream(task.departingSources()).allMatch(nodeId -> isCovered(replica, nodeId, requiredStamp));
+        return replica.getStep() == Step.ROUNDS
+                && (hasEnoughSources || hasPulledAllReplicas(replica, task, requiredStamp));
+    }
+
+    /**
+     * The same evidence would confirm a restarted source. One with a full disk cannot collect it, and gets space only
+     * once its ranges have moved.
+     */
+    private static boolean hasPulledAllReplicas(RangeReplica replica, FillTask task, long requiredStamp) {
+        return task.sources().length + (task.isRetained() ? 1 : 0)
+                        == replica.getReplicaSet().current().length
+                && Arrays.stream(task.sources())
+                        .allMatch(nodeId -> isCovered(replica, nodeId, requiredStamp)
+                                || wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.WHOLE | SourceFlags.INTACT));
     }
 
     /** Returns whether the replica answers reads, and has every write up to requiredStamp that a majority has. */
@@ -110,9 +123,13 @@ public final class ReadinessRules {
     }
 
     private static boolean isCovered(RangeReplica replica, int nodeId, long requiredStamp) {
+        return wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.READABLE);
+    }
+
+    private static boolean wasPulledAs(RangeReplica replica, int nodeId, long requiredStamp, int flags) {
         return replica.getLinks().stream()
                 .anyMatch(link -> link.peer.nodeId == nodeId
                         && link.getSyncedStamp() >= requiredStamp
-                        && link.wasSyncedAs(SourceFlags.READABLE));
+                        && link.wasSyncedAs(flags));
     }
 }

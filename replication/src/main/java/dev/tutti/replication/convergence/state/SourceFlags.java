@@ -25,7 +25,8 @@ public final class SourceFlags {
 
     private SourceFlags() {}
 
+    /** Returns whether flags has every bit of flag. */
     public static boolean has(int flags, int flag) {
-        return (flags & flag) != 0;
+        return (flags & flag) == flag;
     }
 }
