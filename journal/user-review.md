@@ -83,8 +83,8 @@ followed, on loopback addresses, with samples of the supported and refused state
 
 | Finding | Outcome |
 |---|---|
-| `tutti decommission --host A B` removed A too. Its help says so, but the reference did not, and for `remove-node` and `cancel-move` `--host` is only the contact | The reference says so. The behaviour is unchanged, and easy to misuse |
-| `--duration 5s` ran for 10 s, and the server's CPU time was 0 | Documented: phases are whole windows, and that column needs `--server-pids` |
+| `tutti decommission --host A B` removed A too. Its help says so, but the reference did not, and for `remove-node` and `cancel-move` `--host` is only the contact | [Fixed](bug-decommission-removes-host.md) |
+| `--duration 5s` ran for 10 s, and the server's CPU time was 0 | [Fixed](bug-misleading-command-output.md); that column needs `--server-pids` |
 | Plain `mvn` fails with an unrecognized option under an older default JDK; the plot script needs matplotlib | Documented |
 | A role without `MODIFY` is told that it has no `WRITE` right, a name that `GRANT` does not have | [Fixed](bug-role-events-and-permission-names.md) |
 | At 300 operations/s, unpinned and without warm-up, `headline`, `outage`, `divergence`, `deletes` and `fill` failed their p99 limit, with 6 to 47 ms. `tombstones` and `overload` passed; in a trial before, `overload` took 11 s to recover | These runs test the commands, not the speed |

@@ -20,6 +20,7 @@ import dev.tutti.bench.scenario.HeadlineScenario;
 import dev.tutti.bench.scenario.LiveLoad;
 import dev.tutti.bench.scenario.Recovery;
 import dev.tutti.bench.scenario.Scenario;
+import dev.tutti.bench.scenario.SteadyScenario;
 import dev.tutti.bench.scenario.TombstoneScenario;
 import dev.tutti.bench.workload.RowStore;
 import dev.tutti.bench.workload.WorkloadSettings;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -86,6 +88,15 @@ class BenchmarkTest {
 
         assertThat(report.results().get("worst_window_p99_millis")).isGreaterThanOrEqualTo(12_000);
         assertThat(report.unmetConditions()).anyMatch(condition -> condition.contains("NoNodeAvailable"));
+    }
+
+    @Test
+    @Timeout(60)
+    void endsPhaseThatIsShorterThanAWindowAfterItsDuration() throws InterruptedException {
+        Report report =
+                runScenario(new SteadyScenario(new Pace.OpenLoop(2000), Duration.ZERO, WINDOW), Duration.ofHours(1));
+
+        assertThat(report.windows()).hasSize(1);
     }
 
     @Test
@@ -141,8 +152,12 @@ class BenchmarkTest {
     }
 
     private Report runScenario(Scenario scenario) throws InterruptedException {
+        return runScenario(scenario, WINDOW);
+    }
+
+    private Report runScenario(Scenario scenario, Duration window) throws InterruptedException {
         var run = new BenchRun(
-                cluster, WINDOW, Duration.ofSeconds(12), new TextReporter(new PrintWriter(Writer.nullWriter())));
+                cluster, window, Duration.ofSeconds(12), new TextReporter(new PrintWriter(Writer.nullWriter())));
         List<RowStore> stores = List.of(store, store);
         var settings = WorkloadSettings.createDefault(1, 50);
         return Benchmark.execute(

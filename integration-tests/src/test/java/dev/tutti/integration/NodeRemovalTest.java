@@ -51,11 +51,13 @@ class NodeRemovalTest {
         try (var cluster = TestCluster.start("shrink", 5)) {
             var table = new KeyValueTable(cluster);
             table.writeRows(0, 1000, "first");
+            String address4 = cluster.getNode(4).getAddress();
             String address5 = cluster.getNode(5).getAddress();
-            cluster.runCommand(4, "decommission", address5, address5 + "0").assertFailure("no member");
+            cluster.runCommand(4, "decommission", address4, address5, address5 + "0")
+                    .assertFailure("no member");
             cluster.waitUntilHealthy(5);
 
-            cluster.runCommand(4, "decommission", address5).assertSuccess(address5 + " has left");
+            cluster.runCommand(4, "decommission", address4, address5).assertSuccess(address5 + " has left");
 
             cluster.waitForExit(4);
             cluster.waitForExit(5);

@@ -193,6 +193,21 @@ class ShellExactnessTest {
     }
 
     @Test
+    void exportsAtTheOffsetOfAnInheritedDescriptorButNotToAnInput() throws Exception {
+        createTable("id int PRIMARY KEY");
+        session.execute("INSERT INTO test.t (id) VALUES (1959)");
+        Files.createSymbolicLink(directory.resolve("output"), Path.of("/proc/self/fd/3"));
+        String arguments = "-e \"COPY test.t TO 'output'; CONSISTENCY ALL\" ";
+        String expected = "\"id\"\n\"1959\"\r\nConsistency level is ALL.\n";
+
+        runShell(arguments + "> rows.csv 3>&1").assertSuccess();
+        assertThat(Files.readString(getFile())).isEqualTo(expected);
+
+        runShell(arguments + "3< rows.csv").assertFailure("descriptor 3");
+        assertThat(Files.readString(getFile())).isEqualTo(expected);
+    }
+
+    @Test
     void refusesToExportACharacterThatTheEncodingSubstitutes() {
         createTable("id int PRIMARY KEY, price text");
         String export = "COPY test.t TO '" + getFile() + "' WITH ENCODING = 'Shift_JIS'";

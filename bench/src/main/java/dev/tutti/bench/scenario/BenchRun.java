@@ -66,7 +66,7 @@ public final class BenchRun {
         return new LoadGenerator(sources, pace, requestTimeout, new CpuMeter(cluster::getServerPids));
     }
 
-    /** Measures for {@code duration}, rounded up to whole windows. */
+    /** Measures for {@code duration}, in equal windows that are shortened to fit it. */
     public Phase measure(LoadGenerator load, String name, Duration duration) throws InterruptedException {
         return measure(load, name, duration, windowDuration);
     }
@@ -74,7 +74,8 @@ public final class BenchRun {
     /** Like {@link #measure(LoadGenerator, String, Duration)}, with windows of {@code window}. */
     public Phase measure(LoadGenerator load, String name, Duration duration, Duration window)
             throws InterruptedException {
-        return measureWindows(load, name, window, Math.ceilDiv(duration.toNanos(), window.toNanos()), () -> true);
+        long windowCount = Math.ceilDiv(duration.toNanos(), window.toNanos());
+        return measureWindows(load, name, duration.dividedBy(Math.max(1, windowCount)), windowCount, () -> true);
     }
 
     /**

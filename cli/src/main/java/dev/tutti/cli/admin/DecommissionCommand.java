@@ -1,12 +1,12 @@
 package dev.tutti.cli.admin;
 
+import dev.tutti.cli.support.CommandException;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.config.NodeOptions;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -15,21 +15,27 @@ import picocli.CommandLine.Parameters;
 public final class DecommissionCommand extends DepartureCommand {
     @Parameters(
             paramLabel = "NODE",
-            description = "Further nodes that leave with it, so that none of them receives ranges first.")
-    List<String> otherHosts = List.of();
+            description =
+                    "All nodes that leave together, so that none receives ranges first. --host must be one of them.")
+    List<String> hosts = List.of();
 
     @Override
     List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) {
         ClusterStatus status = getStatus.get();
-        if (otherHosts.isEmpty()) {
+        if (hosts.isEmpty()) {
             client.call(AdminEndpoint.DECOMMISSION);
             return List.of(status.reportingAddress());
         }
-        List<String> addresses = Stream.concat(
-                        Stream.of(status.reportingAddress()),
-                        otherHosts.stream().map(host -> NodeOptions.resolveAddress("NODE", host)))
+        List<String> addresses = hosts.stream()
+                .map(host -> NodeOptions.resolveAddress("NODE", host))
                 .distinct()
                 .toList();
+        // Earlier releases removed --host too, so neither removing nor keeping it is what every caller expects.
+        if (!addresses.contains(status.reportingAddress())) {
+            throw new CommandException("--host=" + status.reportingAddress() + " is not among the nodes " + addresses
+                    + ", so no node leaves. List it too if it should leave, or else use --host="
+                    + addresses.getFirst());
+        }
         client.call(AdminEndpoint.DECOMMISSION_NODES, new AdminEndpoint.AddressesRequest(addresses));
         return addresses;
     }

@@ -16,11 +16,14 @@ public final class Statuses {
 
     /** Returns whether every node reported, and all range watermarks have passed {@code time}. */
     public static boolean isConverged(ClusterStatus status, Instant time) {
-        long timeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
         return status.nodes().stream()
                 .map(MemberStatus::report)
-                .allMatch(report ->
-                        report != null && report.minWatermarkMicros() >= timeMicros && report.unreadyRangeCount() == 0);
+                .allMatch(report -> report != null && isConverged(report, time));
+    }
+
+    static boolean isConverged(NodeReport report, Instant time) {
+        return report.minWatermarkMicros() >= ChronoUnit.MICROS.between(Instant.EPOCH, time)
+                && report.unreadyRangeCount() == 0;
     }
 
     /** Returns whether the node is up, serves clients and all of its ranges, and is neither joining nor leaving. */

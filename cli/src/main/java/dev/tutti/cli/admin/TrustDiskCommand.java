@@ -6,6 +6,7 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.MemberStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,6 +22,9 @@ public final class TrustDiskCommand extends AdminCommand {
     /** A node that has just started lists a dead peer as up until its probes of that peer have failed. */
     private static final Duration FAILURE_DETECTION_TIMEOUT = Duration.ofSeconds(20);
 
+    /** A node that hangs or has lost power does not close its connection. */
+    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
+
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
 
     @Option(names = "--all", description = "Trust the disk of every node that is up instead of only that of --host.")
@@ -29,10 +33,14 @@ public final class TrustDiskCommand extends AdminCommand {
     @Override
     protected void run(AdminClient client, PrintWriter output) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + FAILURE_DETECTION_TIMEOUT.toNanos();
+        var hosts = new ArrayList<>(listHosts(client));
         while (true) {
-            List<String> hosts = listHosts(client);
             try {
-                var _ = callNodes(hosts, node -> node.call(AdminEndpoint.TRUST_DISK));
+                var _ = callNodes(
+                        hosts,
+                        node -> allNodes
+                                ? node.call(AdminEndpoint.TRUST_DISK, new AdminEndpoint.Empty(), CALL_TIMEOUT)
+                                : node.call(AdminEndpoint.TRUST_DISK));
                 hosts.forEach(host -> output.println(host + " now treats its disk as current."));
                 return;
             } catch (CommandException e) {
@@ -40,6 +48,8 @@ public final class TrustDiskCommand extends AdminCommand {
                     throw e;
                 }
                 Thread.sleep(RETRY_INTERVAL);
+                // The operator has not judged the disk of a node that starts meanwhile.
+                hosts.retainAll(listHosts(client));
             }
         }
     }

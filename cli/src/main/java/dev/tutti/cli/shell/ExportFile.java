@@ -15,15 +15,24 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.regex.Pattern;
 
 /**
- * The destination of COPY TO. A regular file is replaced only by complete and durable content, and keeps its mode and
- * the symbolic links to it. A device, pipe or open descriptor, such as /dev/stdout, is written in place.
+ * The destination of COPY TO. A regular file is replaced only by complete and durable content, and keeps its mode, its owner and
+ * group as far as permitted, and the symbolic links to it. A device, pipe or open descriptor, such as /dev/stdout, is written in place.
  */
 final class ExportFile {
     private static final Path PROCESS_DIRECTORY = Path.of("/proc");
     private static final int MAX_LINK_COUNT = 40;
+    private static final Pattern FLAGS = Pattern.compile("flags:\\s*([0-7]+)");
+    private static final int O_ACCMODE = 3;
+    private static final int O_RDONLY = 0;
+    private static final int O_CLOEXEC = 1 << 19;
 
     interface Content {
         /** Writes and flushes the content, without closing {@code output}, and returns its row count. */
@@ -44,6 +53,13 @@ final class ExportFile {
             } else if (target.endsWith("2")) {
                 return content.writeRows(new FileOutputStream(FileDescriptor.err));
             }
+            String descriptor = String.valueOf(target.getFileName());
+            if (!isInheritedForWriting(descriptor)) {
+                throw new FileSystemException(
+                        file.toString(), null, "descriptor " + descriptor + " was not passed to the shell for writing");
+            } else if (Files.isRegularFile(target)) {
+                return content.writeRows(new DescriptorOutputStream(Integer.parseInt(descriptor)));
+            }
         }
         if (target.startsWith(PROCESS_DIRECTORY) || (Files.exists(target) && !Files.isRegularFile(target))) {
             try (OutputStream output = Files.newOutputStream(target, APPEND)) {
@@ -51,6 +67,17 @@ final class ExportFile {
             }
         }
         return replaceFile(target, content);
+    }
+
+    /** Any other descriptor is an input or one of the JVM's own files, which its link would open for writing. */
+    private static boolean isInheritedForWriting(String descriptor) throws IOException {
+        Path description = PROCESS_DIRECTORY.resolve("self/fdinfo").resolve(descriptor);
+        return Files.isRegularFile(description)
+                && FLAGS.matcher(Files.readString(description))
+                        .results()
+                        .limit(1)
+                        .map(match -> Integer.parseInt(match.group(1), 8))
+                        .anyMatch(flags -> (flags & O_ACCMODE) != O_RDONLY && (flags & O_CLOEXEC) == 0);
     }
 
     /** Also follows a link whose target does not exist yet, but not a descriptor's link to its open file. */
@@ -81,7 +108,7 @@ final class ExportFile {
             try {
                 channel.truncate(0);
                 if (Files.exists(target)) {
-                    Files.setPosixFilePermissions(partialFile, Files.getPosixFilePermissions(target));
+                    copyAccessRights(target, partialFile);
                 }
                 rowCount = content.writeRows(Channels.newOutputStream(channel));
                 channel.force(true);
@@ -94,6 +121,25 @@ final class ExportFile {
                 directory.force(true);
             }
             return rowCount;
+        }
+    }
+
+    /** Only root can set another owner, and only a member of a group can set that group. */
+    private static void copyAccessRights(Path source, Path target) throws IOException {
+        PosixFileAttributes original = Files.readAttributes(source, PosixFileAttributes.class);
+        var view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
+        var permissions = new HashSet<>(original.permissions());
+        try {
+            view.setGroup(original.group());
+        } catch (FileSystemException _) {
+            // The rights of the original's group must not pass to another group.
+            permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+        }
+        view.setPermissions(permissions);
+        try {
+            view.setOwner(original.owner());
+        } catch (FileSystemException _) {
+            // The exporting user owns the new file.
         }
     }
 }

@@ -2,21 +2,17 @@ package dev.tutti.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.tutti.cli.TuttiCommand;
 import dev.tutti.server.api.AdminEndpoint;
-import dev.tutti.server.api.AdminJson;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -24,6 +20,17 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class DecommissionCommandTest {
     private final StringWriter output = new StringWriter();
+    private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+    private List<String> nodeArguments = List.of("127.0.0.2", "127.0.0.3");
+
+    @Test
+    void removesNoNodeIfHostIsNotListed() throws IOException {
+        nodeArguments = List.of("127.0.0.3");
+
+        assertThat(runCommand("NORMAL NORMAL NORMAL", "NORMAL")).isOne();
+        assertThat(output.toString()).contains("--host=127.0.0.2 is not among the nodes");
+        assertThat(requestedPaths).containsOnly(AdminEndpoint.STATUS.path());
+    }
 
     @Test
     void waitsUntilAllNodesHaveLeft() throws IOException {
@@ -42,35 +49,18 @@ class DecommissionCommandTest {
     /** Each of memberships answers one status request, and the last repeats. */
     private int runCommand(String... memberships) throws IOException {
         var remaining = new ArrayDeque<>(List.of(memberships));
-        HttpServer server =
-                HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", exchange -> {
-                    byte[] body = AdminJson.encode(
-                            exchange.getRequestURI().getPath().equals(AdminEndpoint.STATUS.path())
-                                    ? createStatus(remaining.size() > 1 ? remaining.remove() : remaining.element())
-                                    : Map.of());
-                    exchange.sendResponseHeaders(200, body.length);
-                    exchange.getResponseBody().write(body);
-                    exchange.close();
-                });
-        server.start();
-        try {
-            String[] arguments = {
-                "decommission",
-                "--host=127.0.0.1",
-                "--port=" + server.getAddress().getPort(),
-                "127.0.0.3"
-            };
-            var writer = new PrintWriter(output, true);
-            return TuttiCommand.createCommandLine(arguments)
-                    .setOut(writer)
-                    .setErr(writer)
-                    .execute(arguments);
-        } finally {
-            server.stop(0);
-        }
+        return MockAdminApi.runCommand(
+                Stream.concat(Stream.of("decommission"), nodeArguments.stream()).toList(),
+                path -> {
+                    requestedPaths.add(path);
+                    return path.equals(AdminEndpoint.STATUS.path())
+                            ? createStatus(remaining.size() > 1 ? remaining.remove() : remaining.element())
+                            : Map.of();
+                },
+                output);
     }
 
-    private static ClusterStatus createStatus(String memberships) {
+    static ClusterStatus createStatus(String memberships) {
         String[] states = memberships.split(" ", 0);
         List<MemberStatus> nodes = IntStream.range(0, states.length)
                 .mapToObj(index -> new MemberStatus("127.0.0." + (index + 1), "rack1", states[index], true, 1, null))

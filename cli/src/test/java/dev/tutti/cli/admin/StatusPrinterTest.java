@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class StatusPrinterTest {
     private static final int NODE_COUNT = 1000;
     private static final long WATERMARK_MICROS = 5_000_000;
-    private static final NodeReport REPORT = new NodeReport(
+    static final NodeReport REPORT = new NodeReport(
             NodeState.SERVING,
             true,
             false,

@@ -3,12 +3,14 @@ package dev.tutti.cli.shell;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,6 +30,20 @@ class ExportFileTest {
         assertThat(link).isSymbolicLink();
         assertThat(target).hasContent("new");
         assertThat(Files.getPosixFilePermissions(target)).isEqualTo(mode);
+    }
+
+    @Test
+    void keepsOwnerAndGroup() throws IOException {
+        Path target = Files.writeString(directory.resolve("tracks.csv"), "old");
+        assumeThat(Files.getAttribute(target, "unix:uid"))
+                .as("only root can set another owner")
+                .isEqualTo(0);
+        Files.setAttribute(target, "unix:uid", 1959);
+        Files.setAttribute(target, "unix:gid", 1960);
+
+        ExportFile.writeFile(target, ExportFileTest::writeRow);
+
+        assertThat(Files.readAttributes(target, "unix:uid,gid")).isEqualTo(Map.of("uid", 1959, "gid", 1960));
     }
 
     @Test

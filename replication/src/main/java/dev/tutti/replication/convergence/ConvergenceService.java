@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.Endpoint;
@@ -343,8 +344,13 @@ public final class ConvergenceService implements Convergence {
         readiness.reportFills();
         discarder.quarantineUnreadableFilesIfRebuilt();
         discarder.releaseQuarantinedFilesIfNeeded();
-        pulls.getFillProgress().updateProgress(table, ConvergenceService::countMissingSnapshots, context.getNowNanos());
-        pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, context.getNowNanos());
+        pulls.getFillProgress()
+                .updateProgress(
+                        table,
+                        ConvergenceService::countMissingSnapshots,
+                        this::hasUnfilledReplica,
+                        context.getNowNanos());
+        pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, _ -> false, context.getNowNanos());
         if (context.settings().isEnabled()) {
             auditor.startStepIfDue();
         }
@@ -354,6 +360,13 @@ public final class ConvergenceService implements Convergence {
         return keyspace.countReplicas(state -> state.getPhase() != Phase.WHOLE) == 0
                 ? TransferProgress.NO_TRANSFER
                 : keyspace.countReplicas(state -> state.getStep() != Step.ROUNDS);
+    }
+
+    private boolean hasUnfilledReplica(int keyspaceId) {
+        KeyspaceMetadata keyspace = context.getMetadata().getKeyspace(keyspaceId);
+        return keyspace != null
+                && keyspace.replicaSets().getRuns().stream()
+                        .anyMatch(run -> run.value().unfilled().length > 0);
     }
 
     private int countBacklogs(KeyspaceReplicas keyspace) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.ToIntFunction;
 
 /**
@@ -33,16 +34,28 @@ public final class TransferProgress {
 
     private final Map<Integer, Progress> progressByKeyspaceId = new HashMap<>();
 
-    public void updateProgress(ReplicaTable table, ToIntFunction<KeyspaceReplicas> remainingCounter, long nowNanos) {
+    /**
+     * @param continuesElsewhere takes a keyspace's id. While it holds, a finished transfer is still reported, so that the
+     *     sum over all shards does not fall
+     */
+    public void updateProgress(
+            ReplicaTable table,
+            ToIntFunction<KeyspaceReplicas> remainingCounter,
+            IntPredicate continuesElsewhere,
+            long nowNanos) {
         progressByKeyspaceId.keySet().removeIf(keyspaceId -> table.getKeyspace(keyspaceId) == null);
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
             int remainingCount = remainingCounter.applyAsInt(keyspace);
-            if (remainingCount == NO_TRANSFER) {
+            boolean isFinished = remainingCount == NO_TRANSFER;
+            if (isFinished
+                    && !(progressByKeyspaceId.containsKey(keyspace.keyspaceId)
+                            && continuesElsewhere.test(keyspace.keyspaceId))) {
                 progressByKeyspaceId.remove(keyspace.keyspaceId);
                 continue;
             }
+            remainingCount = Math.max(0, remainingCount);
             Progress progress = progressByKeyspaceId.computeIfAbsent(keyspace.keyspaceId, _ -> new Progress(nowNanos));
-            if (progress.hasAdvanced || remainingCount < progress.remainingCount) {
+            if (isFinished || progress.hasAdvanced || remainingCount < progress.remainingCount) {
                 progress.hasAdvanced = false;
                 progress.lastAdvanceNanos = nowNanos;
             }
