@@ -7,7 +7,10 @@
 **Cause.** Three resources served whoever came first: the queue of 32 hashes, the memory for partial frames before the login, and the port's connections.
 
 **Fix.** The queue runs first the address with the fewest pending and mismatched checks, and when full refuses the one that would run last. `admin`, whose hash is fast, has its own queue. A frame of
-up to 2 KiB needs no reservation before the login. At the limit of connections or descriptors, the oldest connection without a login gives way to a new one.
+up to 2 KiB needs no reservation before the login. At `client.max_connections`, the oldest connection without a login gives way to a new one.
+
+**Failed attempt.** Doing the same at the limit of descriptors let clients take those of the admin port, which `OpenFileLimitTest` caught. That limit goes by a socket's number, so each eviction freed a low
+number for one more client. With `ulimit -n` below about 24,000, idle connections can therefore still keep others out until their login timeout.
 
 **What no node can fix.** A right password and a guess look the same until they are hashed. So guesses from the client's own address, or each from a new one, can still delay a role's first
 login. A lockout was rejected, since it lets a stranger keep a role out for good.

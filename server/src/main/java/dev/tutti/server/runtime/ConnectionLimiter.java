@@ -32,7 +32,8 @@ public final class ConnectionLimiter {
         String address = Sockets.getRemoteHost(channel);
         int addressCount = countByAddress.getOrDefault(address, 0);
         boolean lacksDescriptors = descriptors.isExceededBy(channel);
-        if ((addressByChannel.size() >= maxCount || lacksDescriptors)
+        if (addressByChannel.size() >= maxCount
+                && !lacksDescriptors
                 && addressCount < maxCountPerAddress
                 && !evictableChannels.isEmpty()) {
             Channel oldest = evictableChannels.getFirst();
@@ -40,7 +41,6 @@ public final class ConnectionLimiter {
                     .formatted(addressByChannel.get(oldest), portName));
             release(oldest);
             Sockets.close(oldest);
-            lacksDescriptors = false;
         }
         if (addressByChannel.size() >= maxCount || addressCount >= maxCountPerAddress) {
             log.warn("Refused a connection to the %s port from %s: %d of %d are open, %d of %d from that address"
