@@ -1,5 +1,9 @@
 package dev.tutti.storage;
 
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.ListingScope;
@@ -57,27 +61,61 @@ class ManyRangeTombstonesTest {
         assertThat(scanRegularKeys()).isEqualTo(expectedKeys);
     }
 
-    /** Repaired tombstones are not in the result, whose size therefore does not bound them. */
+    /** Of the rows under 36 MB of tombstones, every third is newer than its own, and a wide one covers some of those. */
     @Test
-    void refusesReadThatWouldKeepTooManyOmittedTombstones() {
+    void readsRowsUnderMoreRangeTombstonesThanItMayKeep() {
         var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
-        for (int index = 0; index < 9_000; index++) {
-            byte[] prefix = Arrays.copyOf(TestMutations.createRowKey(index), 2_000);
-            large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(prefix)), 1));
+        var expectedRows = new ArrayList<Integer>();
+        for (int row = 0; row < 9_000; row++) {
+            byte[] key = createLongKey(row);
+            long time = row % 3 == 0 ? 3 : 1;
+            large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(key)), 2));
+            large.write(TestMutations.createMutation(
+                    KEY, key, time, writer -> writer.writeCell(TestMutations.COLUMN_ID, null, time, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
+            if (time == 3 && (row < 99 || row >= 8_700)) {
+                expectedRows.add(row);
+            }
         }
-        large.write(TestMutations.createInsert(KEY, 9_000, 1));
-        ReadCommand readAll = EngineFixture.createFullRead(KEY).withVisibility(List.of(), 1);
-        var readOne = new ReadCommand(KEY, List.of(TestMutations.createSlice(9_000, 9_001)), false, 1, 0)
-                .withVisibility(List.of(), 0, 1);
+        var wideSlice = new RowSlice(createLongKey(99), createLongKey(8_700));
+        large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(wideSlice), 4));
+        ReadCommand readAll = EngineFixture.createFullRead(KEY);
+        var reversed = new ReadCommand(KEY, readAll.slices(), true, Integer.MAX_VALUE, 0);
+        var readOne = new ReadCommand(KEY, List.of(RowSlice.ofRow(createLongKey(0))), false, 1, 0)
+                .withVisibility(List.of(), 0, 4);
         var listAll = readAll.selectPartition(new PartitionKey(KEY.tableId(), Long.MIN_VALUE, new byte[0]), 1);
 
+        assertThat(readRows(large, readAll.withVisibility(List.of(), 4))).isEqualTo(expectedRows);
+        assertThat(readRows(large, reversed.withVisibility(List.of(), 4))).isEqualTo(expectedRows);
+        assertThat(large.await(large.startRead(readAll.withVisibility(List.of(), 0, 4))).omittedHash())
+                .isEqualTo(large.await(large.startRead(readOne)).omittedHash())
+                .isNotZero();
+        // Tombstones that a replica may lack are part of the result.
         assertThat(large.await(large.startRead(readAll)).oversizeBytes())
                 .isGreaterThan(ReadResultBuilder.MAX_ANSWER_BYTES);
-        assertThat(large.await(large.startRead(readOne)).rows()).isNotEmpty();
         ReadResult listing = large.await(large.startListing(listAll, new ListingScope(EngineFixture.ALL_RANGES, 1)));
         assertThat(RangeListing.decode(KEY.tableId(), listing))
                 .singleElement()
                 .matches(partition -> partition.result() == null);
+    }
+
+    private static byte[] createLongKey(int row) {
+        return Arrays.copyOf(RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()), 2_000);
+    }
+
+    /** Follows the boundaries, and returns the rows of {@link #createLongKey} in ascending order. */
+    private static List<Integer> readRows(EngineFixture source, ReadCommand command) {
+        var rows = new ArrayList<Integer>();
+        for (ReadCommand part = command; ; ) {
+            ReadResult result = source.await(source.startRead(part));
+            assertThat(result.oversizeBytes()).isZero();
+            for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
+                rows.add(Bytes.getInt(row.copyKey(), 1));
+            }
+            if (result.boundary() == null) {
+                return rows.stream().sorted().toList();
+            }
+            part = part.resumeAt(result.boundary(), Integer.MAX_VALUE);
+        }
     }
 
     private void write(Mutation mutation, Random random) {

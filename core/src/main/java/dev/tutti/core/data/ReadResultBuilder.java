@@ -124,6 +124,13 @@ public final class ReadResultBuilder {
         return getSizeBytes() <= MAX_ANSWER_BYTES;
     }
 
+    /** Like {@link #addHeaderRow}, for a range tombstone that the command omits and whose effect {@link #begin} received. */
+    public void addOmittedRangeTombstone(RowCursor row) {
+        if (isHashedRangeTombstone(row)) {
+            appendRow(row, tombstones.getPartitionDeletionTimestamp());
+        }
+    }
+
     /**
      * Adds the current row, which lies in a slice. Rows come in the direction of the read.
      *

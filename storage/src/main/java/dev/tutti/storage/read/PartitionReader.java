@@ -39,6 +39,11 @@ final class PartitionReader {
     /** A summary takes about this many times the stored size of its range tombstones. */
     private static final int MAX_SUMMARY_EXPANSION = 5;
 
+    /** With their deletions, these take less than the range tombstones that any read may keep. */
+    private static final int MAX_COLLECTED_KEY_BYTES = 12 << 20;
+
+    private static final int COLLECTED_KEY_OVERHEAD_BYTES = 96;
+
     private final @Nullable BlockCache loopCache;
     private final ReadLimits limits;
     private final List<FilePartition.Opener> openers = new ArrayList<>();
@@ -204,9 +209,9 @@ final class PartitionReader {
                 return builder.finish();
             }
             if (builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
-                // An idle reader must not retain them.
+                // This releases them.
                 builder.begin(command);
-                return ReadResult.TOO_LARGE;
+                return summary == null ? readWithoutKeepingOmittedRanges(command) : ReadResult.TOO_LARGE;
             }
             if (DeletionSummary.isOmittedRangeTombstone(row, atom, command)) {
                 omittedRangeCount++;
@@ -225,6 +230,57 @@ final class PartitionReader {
                     command, knownRanges, rows, shouldAddRanges, Objects.requireNonNullElse(leadingRows, knownRows));
         }
         return builder.finish();
+    }
+
+    /** Reads the first rows of a partition whose range tombstones do not fit the memory, by passing its header twice. */
+    private ReadResult readWithoutKeepingOmittedRanges(ReadCommand command) {
+        var keys = new ArrayList<byte[]>();
+        byte[] boundary = collectRowKeys(command, keys);
+        ReadCommand part = boundary == null ? command : command.stopAt(boundary, command.liveRowLimit());
+        var deletions = new RowDeletions(command.isReversed() ? keys.reversed() : keys);
+        for (beginHeader(null); nextRow(); ) {
+            if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
+                deletions.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
+            }
+        }
+        builder.begin(part, deletions.build(), rows);
+        for (beginHeader(null); nextRow(); ) {
+            if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
+                builder.addOmittedRangeTombstone(rows.getRow());
+            } else if (!builder.addHeaderRow(rows.getRow())
+                    || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
+                builder.begin(command);
+                return ReadResult.TOO_LARGE;
+            }
+        }
+        addRegularRows(part, OmittedRows.NONE);
+        ReadResult result = builder.finish();
+        return boundary == null || result.boundary() != null || result.oversizeBytes() > 0
+                ? result
+                : new ReadResult(
+                        result.rows(),
+                        boundary,
+                        builder.getLiveRowCount() < command.liveRowLimit(),
+                        result.omittedHash(),
+                        0);
+    }
+
+    /** Adds the keys of the command's first rows to keys, and returns the {@link ReadResult#boundary} behind them. */
+    private byte @Nullable [] collectRowKeys(ReadCommand command, List<byte[]> keys) {
+        long keyBytes = 0;
+        for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
+            for (beginMerge(slice, command.isReversed()); nextRow(); ) {
+                RowCursor row = rows.getRow();
+                if (keys.isEmpty() || row.compareKey(keys.getLast()) != 0) {
+                    if (keyBytes >= MAX_COLLECTED_KEY_BYTES) {
+                        return command.isReversed() ? RowKeys.computeSuccessor(row.copyKey()) : row.copyKey();
+                    }
+                    keys.add(row.copyKey());
+                    keyBytes += row.keyLength() + COLLECTED_KEY_OVERHEAD_BYTES;
+                }
+            }
+        }
+        return null;
     }
 
     private void beginHeader(@Nullable DeletionSummary summary) {

@@ -10,7 +10,7 @@ import dev.tutti.storage.StorageSettings;
  * @param maxWholePartitionBytes a larger partition is wide: it is read slice by slice, and cached only if it is read often
  * @param maxWholeHeaderRowCount a partition with more header rows is wide too
  * @param minSummarizedRowCount a read makes a {@link DeletionSummary} if that spares the next one this many rows
- * @param maxRangeTombstoneBytes a read that must keep more range tombstones is refused, even if it would omit them
+ * @param maxRangeTombstoneBytes a read keeps no more range tombstones, and is refused if it must return more
  */
 record ReadLimits(
         int minFragmentBytes,
