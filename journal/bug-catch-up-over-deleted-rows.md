@@ -17,6 +17,6 @@ that. Read repairs may take three quarters of a source's sessions.
 **Rejected.** Longer timeouts, which leave slices of any length. Sending a shadowed row as a position, since its tombstone may be outside the scope.
 
 **Cost.** One round trip per 2 MiB of skipped rows, or 4 MiB within a partition that has sent some. The deleted elements of one
-collection, and rows that a `TRUNCATE` hides, are still skipped in one slice. `tutti verify` still scans a partition within one request.
+collection are [still](bug-unbounded-skipping.md) skipped in one slice. `tutti verify` still scans a partition within one request.
 
 **Tests.** `TransferTest`: `endsPageWithinDeletedRowsOnlyIfReceiverAcceptsEmptyPages`, `keepsSessionWhile...` and `reservesSessionForCatchUp`.

@@ -13,6 +13,6 @@ keeps hashed tombstones outside its slices, and its reservation follows their by
 exceeds 256 KiB, so that a bounded read takes over. Reading through windows, as compaction does, would avoid the refusal, but it rereads all
 tombstones for each window and has no reversed form.
 
-**Cost.** A read whose slices overlap more range tombstones than that fails with `Invalid` until they are purged; narrower reads succeed.
+**Cost.** A read whose slices overlap more range tombstones than that failed with `Invalid`, until [a later fix](bug-range-tombstones-unreadable.md).
 
-**Test.** `ManyRangeTombstonesTest.refusesReadThatWouldKeepTooManyOmittedTombstones`.
+**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep`.

@@ -5,14 +5,19 @@ import static dev.tutti.storage.TestMutations.createKey;
 import static dev.tutti.storage.TestMutations.createRowKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
+import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads load only the blocks that hold their rows. */
 class BlockAccessTest {
@@ -32,6 +37,22 @@ class BlockAccessTest {
         fixture.await(fixture.startRead(new ReadCommand(key, List.of(RowSlice.ofRow(createRowKey(7))), false, 10, 0)));
 
         assertThat(fixture.engine.getStatistics().readBlockCount()).isEqualTo(1);
+    }
+
+    /** The file also has a later row, so the discard does not hide all of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2_000})
+    void scansNoBlockOfDiscardedRows(int partitionCount) throws StorageException {
+        fixture.compactionGate = new CompletableFuture<>();
+        IntStream.range(0, 2_000)
+                .forEach(row -> fixture.write(createInsert(createKey(row % partitionCount), row, 1, new byte[100])));
+        Mutation later = createInsert(createKey(0), 1_000, 3);
+        fixture.writeFile(List.of(later));
+        fixture.await(fixture.engine.discard(null, EngineFixture.ALL_RANGES, 2));
+
+        assertThat(fixture.scanAll().values()).containsExactly(later.rows());
+        fixture.simulation.runFor(Duration.ofMillis(1));
+        assertThat(fixture.engine.getStatistics().scannedBlockCount()).isBetween(1L, 4L);
     }
 
     @Test

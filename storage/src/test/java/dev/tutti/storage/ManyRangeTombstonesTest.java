@@ -1,11 +1,10 @@
 package dev.tutti.storage;
 
-import dev.tutti.core.data.RowCursor;
-import dev.tutti.core.data.Atoms;
-import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.bytes.Bytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -13,6 +12,7 @@ import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
 import java.util.ArrayList;
@@ -71,7 +71,11 @@ class ManyRangeTombstonesTest {
             long time = row % 3 == 0 ? 3 : 1;
             large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(key)), 2));
             large.write(TestMutations.createMutation(
-                    KEY, key, time, writer -> writer.writeCell(TestMutations.COLUMN_ID, null, time, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
+                    KEY,
+                    key,
+                    time,
+                    writer ->
+                            writer.writeCell(TestMutations.COLUMN_ID, null, time, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
             if (time == 3 && (row < 99 || row >= 8_700)) {
                 expectedRows.add(row);
             }
@@ -86,7 +90,8 @@ class ManyRangeTombstonesTest {
 
         assertThat(readRows(large, readAll.withVisibility(List.of(), 4))).isEqualTo(expectedRows);
         assertThat(readRows(large, reversed.withVisibility(List.of(), 4))).isEqualTo(expectedRows);
-        assertThat(large.await(large.startRead(readAll.withVisibility(List.of(), 0, 4))).omittedHash())
+        assertThat(large.await(large.startRead(readAll.withVisibility(List.of(), 0, 4)))
+                        .omittedHash())
                 .isEqualTo(large.await(large.startRead(readOne)).omittedHash())
                 .isNotZero();
         // Tombstones that a replica may lack are part of the result.
@@ -99,7 +104,8 @@ class ManyRangeTombstonesTest {
     }
 
     private static byte[] createLongKey(int row) {
-        return Arrays.copyOf(RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()), 2_000);
+        return Arrays.copyOf(
+                RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()), 2_000);
     }
 
     /** Follows the boundaries, and returns the rows of {@link #createLongKey} in ascending order. */

@@ -27,6 +27,9 @@ final class DigestScan {
     private static final int DIGEST_OVERHEAD_BYTES = 64;
     private static final int MAX_SLICE_BYTES = 512 << 10;
 
+    /** A page ends with the partition that reaches this size of rows, deleted ones included. */
+    private static final long MAX_SCANNED_BYTES = 64 << 20;
+
     private final PartitionScanner scanner;
     private final Predicate<AtomCursor> liveFilter;
     private final AtomCursor atom = new AtomCursor();
@@ -34,14 +37,16 @@ final class DigestScan {
     private final long lastToken;
     private final long maxStamp;
     private int pageBytes;
+    private long scannedBytes;
     private boolean isInPartition;
     private long hash;
     private long rowCount;
     private long lastLiveKeyHash;
     private @Nullable PartitionKey lastKey;
 
-    private DigestScan(PartitionScanner scanner, DigestRequest request) {
+    DigestScan(PartitionScanner scanner, DigestRequest request) {
         this.scanner = scanner;
+        scanner.includeSkippedRows();
         liveFilter = candidate -> candidate.isLive(request.nowSeconds())
                 && !request.hiddenColumnIds().contains(candidate.columnId());
         lastToken = request.lastToken();
@@ -68,12 +73,15 @@ final class DigestScan {
         var scan = new DigestScan(scanner, request);
         return Futures.repeatWhile(shard.loop(), () -> shard.scheduler().runBlocking(JobKind.AUDIT, scan::scanSlice))
                 .whenComplete((_, _) -> scanner.close())
-                .thenCompose(_ -> shard.scheduler()
-                        .runBlocking(JobKind.AUDIT, () -> DigestPage.encode(scan.digests, scan.lastKey)));
+                .thenCompose(_ -> shard.scheduler().runBlocking(JobKind.AUDIT, scan::createPage));
+    }
+
+    DigestPage createPage() {
+        return DigestPage.encode(digests, lastKey);
     }
 
     /** Returns whether the page needs a further slice. */
-    private boolean scanSlice() throws StorageException {
+    boolean scanSlice() throws StorageException {
         for (int sliceBytes = 0; sliceBytes < MAX_SLICE_BYTES; ) {
             if (!isInPartition
                     && (!scanner.nextPartition() || scanner.getPartitionKey().token() > lastToken)) {
@@ -82,7 +90,10 @@ final class DigestScan {
             isInPartition = scanner.nextRow();
             if (isInPartition) {
                 sliceBytes += scanner.getRow().rowLength();
-                addRow();
+                scannedBytes += scanner.getRow().rowLength();
+                if (!scanner.isRowSkipped()) {
+                    addRow();
+                }
             } else if (endPartition()) {
                 return false;
             }
@@ -112,7 +123,9 @@ final class DigestScan {
         hash = 0;
         rowCount = 0;
         pageBytes += DIGEST_OVERHEAD_BYTES + key.bytes().length;
-        lastKey = pageBytes >= MAX_PAGE_BYTES ? key : null;
+        // The recheck of one token takes a single page.
+        boolean isScanLong = scannedBytes >= MAX_SCANNED_BYTES && key.token() != lastToken;
+        lastKey = pageBytes >= MAX_PAGE_BYTES || isScanLong ? key : null;
         return lastKey != null;
     }
 }

@@ -112,7 +112,7 @@ final class FileScan implements PartitionIterator {
         }
         while (true) {
             if (index != null) {
-                entry = index.findSelected(entry + 1, segmentLowerBound, selection);
+                entry = findVisibleEntry(index, entry + 1, segmentLowerBound);
                 if (entry < index.getEntryCount()) {
                     int lastEntry = reader.isBuffered(file, index, entry) ? entry : findReadAheadEnd(index);
                     section.reset(reader.readData(source, segment, index, entry, lastEntry));
@@ -120,7 +120,7 @@ final class FileScan implements PartitionIterator {
                 }
             }
             index = null;
-            segment = root.findSelected(segment + 1, file.getLowerBound(), selection);
+            segment = findVisibleEntry(root, segment + 1, file.getLowerBound());
             if (segment == root.getEntryCount()) {
                 return false;
             }
@@ -128,6 +128,15 @@ final class FileScan implements PartitionIterator {
             index = reader.readSegment(source, segment, cachesIndexes);
             entry = -1;
         }
+    }
+
+    /** Like {@link BlockIndex#findSelected}, and passes discarded entries, whose rows would be filtered out one by one. */
+    private int findVisibleEntry(BlockIndex entries, int start, PartitionKey lowerBound) {
+        int found = entries.findSelected(start, lowerBound, selection);
+        while (found < entries.getEntryCount() && source.isDiscarded(entries, found, lowerBound)) {
+            found = entries.findSelected(found + 1, lowerBound, selection);
+        }
+        return found;
     }
 
     private int findReadAheadEnd(BlockIndex segmentIndex) {

@@ -178,6 +178,26 @@ public final class LiveFile {
         return stamp;
     }
 
+    /**
+     * Returns true only if one discard hides every atom of the entry's block or segment.
+     *
+     * @param lowerBound see {@link BlockIndex#findSelected}
+     */
+    boolean isDiscarded(BlockIndex index, int entry, PartitionKey lowerBound) {
+        if (discards.isEmpty()) {
+            return false;
+        }
+        PartitionKey start = index.getLowerBound(entry, lowerBound);
+        int tableId = index.getTableId(entry);
+        int firstRange = file.getRange(start.token());
+        int lastRange = file.getRange(index.getToken(entry));
+        return start.tableId() == tableId
+                && discards.stream()
+                        .anyMatch(discard -> discard.maxStamp() >= index.getMaxStamp(entry)
+                                && discard.coversTable(tableId)
+                                && discard.getRanges().nextClearBit(firstRange) > lastRange);
+    }
+
     public boolean isHiddenByDamage(PartitionKey key) {
         return !damagedBlocks.isEmpty() && damagedBlocks.stream().anyMatch(block -> block.spans(key));
     }

@@ -1,0 +1,24 @@
+# Range deletes made a partition unreadable
+
+**Found by** a model's reading of the limits, and shown on three real nodes.
+
+**How it showed.** After 40,000 range deletes with keys of 1,000 bytes, every read of the partition and every scan of its table got `Invalid`, until the
+tombstones were purged.
+
+**Cause.** A read kept all range tombstones within its slices in memory, and [was refused](bug-range-tombstone-read.md) above 32 MiB or more.
+
+**Fix.** Such a read now collects the keys of its first rows, up to 12 MiB, and passes the header once to find their deletion timestamps (`RowDeletions`). It ends
+with a boundary behind those rows. The same reads took 0.9 to 1.2 s.
+
+**Rejected.** Splitting the slices by the tombstones' bounds, which takes a pass for each part even without rows, and fails if the tombstones nest.
+
+**Cost.** Two further passes over the header for about 100,000 rows, only where the read used to fail.
+
+**Still open.** Tombstones that a replica may lack are part of the result, and so limited until they are repaired. So is a row: no replica knows its size when it
+admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and
+deleting elements or the row, work at any size.
+
+**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep`.
+
+Two related leads did not reproduce. A scan over 90,000 range tombstones, once seen to take 13 s, takes under 1 s since listings stop at a large header. If only some
+replicas have such a header, the partition is read separately (`RangeListingTest`).

@@ -1,0 +1,17 @@
+# `verify` and scans over truncated rows had no bound on their steps
+
+**Found by** a model's reading of the fix for [catch-ups over deleted rows](bug-catch-up-over-deleted-rows.md). Shown by unit tests only.
+
+**How it showed.** One move of a scanner read all blocks that a `TRUNCATE` had hidden in a file with later rows. One page of `tutti verify` covered 8,000 partitions of any
+size, and its slices did not count deleted rows. Either could outlast its timeout at every attempt.
+
+**Cause.** Discarded rows were read and then filtered out. A page was bounded by the digests that it returned.
+
+**Fix.** A scan passes discarded blocks and segments by their index entries. `verify` counts skipped rows in its slices, and ends a page with the partition that reaches 64 MiB.
+
+**Cost.** One round trip per 64 MiB that `verify` scans.
+
+**Still open.** `verify` scans one partition in one request, with a timeout of ten minutes. The deleted elements of one collection are skipped in one move until compaction
+removes them, since a pause within a row would change the fragments that replicas compare.
+
+**Tests.** `BlockAccessTest.scansNoBlockOfDiscardedRows` and `DigestScanTest`.

@@ -1,0 +1,139 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.EngineFixture.ALL_RANGES;
+import static dev.tutti.storage.EngineFixture.RANGE_COUNT;
+import static dev.tutti.storage.TestMutations.COLLECTION_COLUMN_ID;
+import static dev.tutti.storage.TestMutations.createDelete;
+import static dev.tutti.storage.TestMutations.createInsert;
+import static dev.tutti.storage.TestMutations.createKey;
+import static dev.tutti.storage.TestMutations.createMutation;
+import static dev.tutti.storage.TestMutations.createRowKey;
+import static dev.tutti.storage.TestMutations.createSlice;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.memory.MemoryAccount;
+import dev.tutti.core.memory.MemoryBudget;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.testing.ExpectedFailure;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The README's known issues of memory and disk space. */
+class StorageKnownIssuesTest {
+    private static final PartitionKey KEY = createKey(0);
+    private static final StorageSettings SMALL_SETTINGS = new StorageSettings(
+            RANGE_COUNT, 1 << 20, 4096, 64 << 10, 1024, 32 << 10, 4 << 20, 1 << 20, 0, 192 << 10, 1_000_000_000);
+    private static final StorageSettings LARGE_SETTINGS = new StorageSettings(
+            RANGE_COUNT, 16 << 20, 4096, 64 << 10, 4096, 4 << 20, 64 << 20, 8 << 20, 0, 0, 1_000_000_000);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    /** Each stage holds about five copies of a value of 15 MiB. */
+    @Test
+    @ExpectedFailure("bytes reserved")
+    void keepsReservationsWithinSmallHeap() {
+        long heapBytes = 512 << 20;
+        MemoryAccount account = new MemoryBudget(heapBytes / 4, 1).openAccount(Runnable::run);
+        long reservationBytes = 75 << 20;
+
+        long grantedCount = EnumSet.complementOf(EnumSet.of(MemoryPool.LOGIN)).stream()
+                .filter(pool -> account.createReservation(pool).tryResize(reservationBytes))
+                .count();
+
+        assertThat(grantedCount * reservationBytes).as("bytes reserved").isLessThan(heapBytes);
+    }
+
+    @Test
+    @ExpectedFailure("size of the refused result")
+    void readsRowThatWritesHaveGrown() {
+        var fixture = new EngineFixture(1, LARGE_SETTINGS);
+        IntStream.range(0, 65).forEach(index -> fixture.write(createElement(index, new byte[1 << 20])));
+
+        assertThat(fixture.await(fixture.startRead(EngineFixture.createFullRead(KEY)))
+                        .oversizeBytes())
+                .as("size of the refused result")
+                .isZero();
+    }
+
+    @Test
+    @ExpectedFailure("the disk is full")
+    void freesSpaceOfDeletesWithinLargePartitionOnFullDisk() {
+        var fixture = new EngineFixture(1, SMALL_SETTINGS);
+        fixture.writeFile(IntStream.range(0, 3_000)
+                .mapToObj(row -> createInsert(KEY, row, 10, createValue()))
+                .toList());
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fillDisk(fixture, 0);
+        fillDisk(fixture, 1 << 20);
+
+        fixture.write(createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(0, 1_500)), 20));
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("admission of the delete")
+    void admitsDeleteAfterOtherProgramTakesSpareSpace() {
+        var fixture = new EngineFixture(1, SMALL_SETTINGS);
+        fixture.write(createInsert(KEY, 0, 10));
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fillDisk(fixture, 0);
+        fillDisk(fixture, 0);
+
+        Mutation delete = createDelete(KEY, RowKeys.getPartitionTombstoneKey(), 20);
+
+        assertThat(fixture.engine.write(delete, WriteCallback.completing(new CompletableFuture<>())))
+                .as("admission of the delete")
+                .isEqualTo(WriteAdmission.ACCEPTED);
+    }
+
+    @Test
+    @ExpectedFailure("bytes read by one move")
+    void boundsMoveOfScannerOverDeletedElements() throws StorageException {
+        var fixture = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+        fixture.compactionGate = new CompletableFuture<>();
+        fixture.writeFile(IntStream.range(0, 1_000)
+                .mapToObj(index -> createElement(index, createValue()))
+                .toList());
+        fixture.write(createDelete(KEY, createRowKey(0), 20));
+
+        try (PartitionScanner scanner =
+                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+            scanner.includeSkippedRows();
+            scanner.nextPartition();
+
+            assertThat(scanner.getReadBytes()).as("bytes read by one move").isLessThan(500_000);
+        }
+    }
+
+    private static Mutation createElement(int index, byte[] value) {
+        byte[] path = new ByteWriter().writeInt(index).toByteArray();
+        return createMutation(
+                KEY,
+                createRowKey(0),
+                10,
+                writer -> writer.writeCell(COLLECTION_COLUMN_ID, path, 10, Atoms.NO_EXPIRY, value, 0, value.length));
+    }
+
+    private static void fillDisk(EngineFixture fixture, long freeBytes) {
+        fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + freeBytes);
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private byte[] createValue() {
+        var value = new byte[1_000];
+        random.nextBytes(value);
+        return value;
+    }
+}
