@@ -8,7 +8,8 @@ majority could not be recovered through it. If it was killed while its count was
 **Cause.** Both commands went through the shards' services, which start after the epoch. The shards cannot run while the metadata has another count.
 
 **Fix.** `StatusCollector` and the recovery need only the control loop. After a late epoch at its own address, where no copy can run, the node starts again within
-its process and records its count anew. On three real nodes, the process exited before and served afterwards.
+its process and records its count anew. `trust-disk` now says that a waiting node trusts only its votes.
+On three real nodes, the process exited before and served afterwards.
 
 **Options that lost.** Requiring a decided epoch at every start after a proposal would block the return to the old count while no majority is up.
 

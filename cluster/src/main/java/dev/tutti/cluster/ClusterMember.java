@@ -31,6 +31,7 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
 import dev.tutti.cluster.paxos.AdoptionConfirmer;
+import dev.tutti.cluster.paxos.CreationTimeCorrector;
 import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.IntentCoordinator;
 import dev.tutti.cluster.paxos.Proposer;
@@ -156,8 +157,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     /**
-     * Founds, joins or rejoins a cluster, keeping its files in directory. Call it on the control loop. A node without
-     * metadata waits for its seeds indefinitely. Fails with {@link MembershipException} if it may not be a member.
+     * Founds, joins or rejoins a cluster, keeping its files in directory. Call it on the control loop.
+     * Fails with {@link MembershipException} if it may not be a member, or if it needs a seed and none answers.
      *
      * @param relocationListener gets the member if its start has to wait for an epoch that records its address or shard
      *     count. That epoch may depend on the removal of a lost acceptor or on {@link #trustVotes}, which already work.
@@ -213,6 +214,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         AdmissionService.register(context, proposer);
         Activator.start(context, proposer, board);
         DepartureCompleter.start(context, proposer);
+        CreationTimeCorrector.start(context, proposer, board::isAlive);
         confirmer.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);

@@ -25,20 +25,6 @@ class ClusterKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("startup of the joiner")
-    void endsStartupOfJoinerWhoseSeedHasLeft() {
-        Node seed = cluster.get(2);
-        cluster.get(0).propose(new RingChange.Decommission(seed.getId()));
-        assertThat(cluster.waitForFailure(seed.getService().getTermination())).isNull();
-        seed.machine.killProcess();
-
-        Node joiner = cluster.addNode("rack2").start(List.of(seed.getAddress()), null);
-        cluster.runForSeconds(600);
-
-        assertThat(joiner.startup).as("startup of the joiner").isDone();
-    }
-
-    @Test
     @ExpectedFailure("termination of the removed node")
     void stopsNodeThatWasRemovedWhileCutOff() {
         Node removed = cluster.get(2);

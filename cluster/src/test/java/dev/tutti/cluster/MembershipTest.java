@@ -178,12 +178,56 @@ class MembershipTest {
     }
 
     @Test
+    void endsStartupOfJoinerWhoseSeedHasLeft() {
+        TestCluster cluster = TestCluster.start(3);
+        Node seed = cluster.get(2);
+        cluster.get(0).propose(new RingChange.Decommission(seed.getId()));
+        assertThat(cluster.waitForFailure(seed.getService().getTermination())).isNull();
+        seed.machine.killProcess();
+
+        Node joiner = cluster.addNode("rack2").start(List.of(seed.getAddress()), null);
+        cluster.runForSeconds(600);
+
+        assertThat(joiner.startup).as("startup of the joiner").isDone();
+        assertThat(cluster.waitForFailure(joiner.startup)).hasMessageContainingAll(seed.getAddress(), "--seeds");
+    }
+
+    @Test
+    void formsClusterWhoseSeedsStartTenMinutesApart() {
+        var cluster = new TestCluster(1, 2, 16);
+        cluster.get(0).start();
+        cluster.runForSeconds(600);
+
+        cluster.get(1).start();
+
+        cluster.waitUntilFormed(Duration.ofSeconds(30));
+    }
+
+    @Test
+    void stopsEverySeedAfterAllHaveLostTheirDisks() {
+        TestCluster cluster = TestCluster.start(6);
+        List<Node> seeds = cluster.nodes.subList(0, 3);
+        cluster.isolate(seeds);
+        seeds.forEach(seed -> wipe(seed).start());
+        seeds.forEach(Node::getService);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runForSeconds(10);
+
+        assertThat(seeds)
+                .allSatisfy(
+                        seed -> assertThat(seed.getService().getTermination()).isCompletedExceptionally());
+        assertThat(cluster.get(3).getService().getTermination()).isNotDone();
+    }
+
+    @Test
     void keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne() {
         TestCluster cluster = TestCluster.start(2);
         Node leftover = cluster.get(1);
         leftover.machine.losePower();
         Node founder = wipe(cluster.get(0)).start(List.of(), null);
         cluster.addNode("rack1").start(List.of(founder.getAddress()), null).getService();
+        founder.propose(TestMetadata.createKeyspace("music", 2));
 
         leftover.start();
         cluster.runForSeconds(10);

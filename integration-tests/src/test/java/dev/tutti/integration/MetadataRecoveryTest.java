@@ -47,6 +47,7 @@ class MetadataRecoveryTest {
             TestCluster.awaitCondition("the status of the waiting node")
                     .untilAsserted(() -> cluster.runCommand(1, "status")
                             .assertSuccess("waits for the metadata acceptors", "2 of 3 nodes down"));
+            cluster.runCommand(1, "trust-disk").assertSuccess("its data is not trusted yet");
             cluster.runCommand(1, "recover-metadata").assertSuccess();
 
             for (int number : new int[] {2, 3}) {

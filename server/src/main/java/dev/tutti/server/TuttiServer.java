@@ -360,7 +360,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    /** The only member of an unused cluster may be a sole seed that lost its disk, which the first cluster's probe stops. */
+    /** A cluster without keyspaces may be that of seeds which lost their disks, and which the first cluster's probes stop. */
     private void waitForForeignProbe(ClusterService cluster, long memberStartNanos) {
         Duration timeout = configuration
                 .dataNode()
@@ -369,9 +369,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 .multipliedBy(FOREIGN_PROBE_INTERVALS)
                 .minusNanos(System.nanoTime() - memberStartNanos);
         var _ = stopSignal.waitUntil(
-                timeout,
-                () -> cluster.getMetadata().getNodes().size() > 1
-                        || !cluster.getMetadata().getKeyspaces().isEmpty());
+                timeout, () -> !cluster.getMetadata().getKeyspaces().isEmpty());
     }
 
     private void warmUp(NodeMonitor monitor, ClusterService cluster, CompletableFuture<?> readability) {

@@ -3,6 +3,7 @@ package dev.tutti.cli.admin;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.MemberStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -36,12 +37,10 @@ public final class TrustDiskCommand extends AdminCommand {
         var hosts = new ArrayList<>(listHosts(client));
         while (true) {
             try {
-                var _ = callNodes(
-                        hosts,
-                        node -> allNodes
-                                ? node.call(AdminEndpoint.TRUST_DISK, new AdminEndpoint.Empty(), CALL_TIMEOUT)
-                                : node.call(AdminEndpoint.TRUST_DISK));
-                hosts.forEach(host -> output.println(host + " now treats its disk as current."));
+                List<String> outcomes = callNodes(hosts, this::trustDisk);
+                for (int index = 0; index < hosts.size(); index++) {
+                    output.println(hosts.get(index) + " " + outcomes.get(index));
+                }
                 return;
             } catch (CommandException e) {
                 if (!allNodes || System.nanoTime() - deadlineNanos >= 0) {
@@ -51,6 +50,20 @@ public final class TrustDiskCommand extends AdminCommand {
                 // The operator has not judged the disk of a node that starts meanwhile.
                 hosts.retainAll(listHosts(client));
             }
+        }
+    }
+
+    /** Returns the outcome. A node has no metrics before its shards run, and then trusts only its votes. */
+    private String trustDisk(AdminClient node) {
+        var _ = allNodes
+                ? node.call(AdminEndpoint.TRUST_DISK, new AdminEndpoint.Empty(), CALL_TIMEOUT)
+                : node.call(AdminEndpoint.TRUST_DISK);
+        try {
+            var _ = node.fetchMetrics();
+            return "now treats its disk as current.";
+        } catch (AdminException _) {
+            return "now votes, but has not started, so its data is not trusted yet. Repeat the command if its ranges"
+                    + " stay unready after the start.";
         }
     }
 

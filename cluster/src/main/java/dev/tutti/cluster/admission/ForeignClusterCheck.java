@@ -14,7 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stops a sole seed that has lost its disk and founded a second cluster. Any other node only warns of a probe from another
+ * Stops the members of a second cluster that seeds founded after they lost their disks, if it has only its sole seed or no
+ * keyspace. Any other node only warns of a probe from another
  * cluster, whose sender may be a leftover. Confined to the control loop.
  */
 public final class ForeignClusterCheck implements Gossiper.ForeignClusterListener {
@@ -42,8 +43,12 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
         ClusterIdentity identity = context.getMetadata().getIdentity();
         // The start that founded the cluster is later than the other founding, even if its clock says otherwise.
         boolean isYounger = startKind == StartKind.FOUNDED || identity.foundingMicros() > foundingMicros;
-        if (isYounger && isSoleFounder() && (clusterName == null || clusterName.equals(identity.name()))) {
-            stopListener.accept(new MembershipException("this node founded a new cluster, but " + senderAddress
+        boolean isUnused = context.getMetadata().getKeyspaces().isEmpty();
+        if (isYounger
+                && (isUnused || isSoleFounder())
+                && (clusterName == null || clusterName.equals(identity.name()))) {
+            stopListener.accept(new MembershipException("this node "
+                    + (startKind == StartKind.JOINED ? "joined" : "founded") + " a new cluster, but " + senderAddress
                     + " belongs to an existing one with a member at this address; empty the data directory and start"
                     + " with --replace and --seeds " + senderAddress
                     + ", or stop that node if its cluster is obsolete"));

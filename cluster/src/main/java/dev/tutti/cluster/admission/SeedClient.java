@@ -35,6 +35,7 @@ final class SeedClient {
     private static final double MIN_RETRY_INTERVALS = 0.1;
     private static final double MAX_RETRY_INTERVALS = 2;
     private static final double RETRY_GROWTH = 1.3;
+    private static final double SILENCE_TIMEOUT_INTERVALS = 300;
 
     private record ClockReading(long wallMicros, long receiptNanos) {}
 
@@ -47,6 +48,7 @@ final class SeedClient {
     private final Map<String, String> loggedReasons = new HashMap<>();
     private final Map<String, ClockReading> clockReadingsBySeed = new HashMap<>();
     private double retryIntervals = MIN_RETRY_INTERVALS;
+    private long lastAnswerNanos;
 
     SeedClient(EventLoop loop, Rpc rpc, ClusterSettings settings, Candidate candidate, @Nullable UUID formerClusterId) {
         this.loop = loop;
@@ -57,9 +59,10 @@ final class SeedClient {
         otherSeeds = new ArrayList<>(settings.seeds());
         otherSeeds.removeIf(candidate.address()::equals);
         Collections.shuffle(otherSeeds, loop.getRandom());
+        lastAnswerNanos = loop.getClock().getMonotonicNanos();
     }
 
-    /** Returns an encoded snapshot, or fails with {@link MembershipException}. Keeps trying while seeds are absent. */
+    /** Returns an encoded snapshot, or fails with {@link MembershipException}. Only a new seed waits for the others indefinitely. */
     CompletableFuture<byte[]> obtainSnapshot() {
         if (otherSeeds.isEmpty() && !isNewNode()) {
             return CompletableFuture.failedFuture(new MembershipException(
@@ -93,6 +96,10 @@ final class SeedClient {
         String seed = otherSeeds.get(seedIndex);
         long timeoutNanos = toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
         loop.requireSuccess(rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
+                .thenApply(response -> {
+                    lastAnswerNanos = loop.getClock().getMonotonicNanos();
+                    return response;
+                })
                 .exceptionally(failure -> AdmissionResponse.of(
                         Verdict.RETRY, String.valueOf(Futures.unwrap(failure).getMessage())))
                 .thenAccept(response -> {
@@ -119,10 +126,22 @@ final class SeedClient {
                 || settings.seeds().getFirst().equals(request.candidate().address());
         if (areAllEmpty && isFirstSeed && isNewNode()) {
             result.complete(foundCluster());
+        } else if (hasTimedOut()) {
+            result.completeExceptionally(new MembershipException("none of the seeds " + settings.seeds()
+                    + " has answered for " + TimeUnit.NANOSECONDS.toSeconds(toNanos(SILENCE_TIMEOUT_INTERVALS))
+                    + " s; start one of them, or name current members in --seeds"));
         } else {
             loop.schedule(toNanos(retryIntervals * loop.getRandom().nextDouble(0.5, 1)), () -> askSeed(0, true));
             retryIntervals = Math.min(MAX_RETRY_INTERVALS, retryIntervals * RETRY_GROWTH);
         }
+    }
+
+    /** The seeds of a new cluster may be started at any intervals. Those of any other node may have left for good. */
+    private boolean hasTimedOut() {
+        boolean isNewSeed =
+                isNewNode() && settings.seeds().contains(request.candidate().address());
+        return !isNewSeed
+                && loop.getClock().getMonotonicNanos() - lastAnswerNanos >= toNanos(SILENCE_TIMEOUT_INTERVALS);
     }
 
     private byte[] foundCluster() {

@@ -32,6 +32,9 @@ final class Draft {
     /** The earlier of the wall time and the cluster clock, for what must not outlast a wrong wall clock. */
     final long confirmedMicros;
 
+    /** The later of the two, for what must not follow a wall clock that is behind. */
+    final long latestMicros;
+
     private final List<Integer> downNodeIds;
 
     final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
@@ -52,6 +55,7 @@ final class Draft {
 
     Draft(MetadataSnapshot base, long epoch, long wallMicros, long clusterMicros, List<Integer> downNodeIds) {
         confirmedMicros = clusterMicros == 0 ? wallMicros : Math.min(wallMicros, clusterMicros);
+        latestMicros = Math.max(wallMicros, clusterMicros);
         this.base = base;
         this.epoch = epoch;
         this.wallMicros = wallMicros;

@@ -14,6 +14,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(SchemaChange.DropColumns.class),
     @JsonSubTypes.Type(SchemaChange.AlterTableOptions.class),
     @JsonSubTypes.Type(SchemaChange.InheritDeletions.class),
+    @JsonSubTypes.Type(SchemaChange.CorrectCreationTimes.class),
     @JsonSubTypes.Type(SchemaChange.TruncateTable.class),
     @JsonSubTypes.Type(SchemaChange.DropTable.class),
     @JsonSubTypes.Type(TypeChange.CreateType.class),

@@ -1,13 +1,17 @@
 package dev.tutti.cluster.change;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.bytes.Cbor;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Refuses the changes of one log entry that would outgrow a node's heap. Heaps differ, so only the proposer checks this,
- * by its own heap, and never a node that applies a decided entry. Changes that free memory are always accepted.
+ * Refuses the changes of one log entry that would outgrow a node's heap. Only the proposer checks this,
+ * by the smallest heap that it knows, and never a node that applies a decided entry. Changes that free memory are always accepted.
  */
 public final class SchemaBudget {
     /** The repair state of one range of one keyspace on one of its replicas, without its links. */
@@ -18,26 +22,52 @@ public final class SchemaBudget {
 
     private static final int HEAP_BYTES_PER_REPLICA_BYTE = 4;
 
+    /** More is allowed for a departure, so that a schema at its limit lets a quarter of the nodes or a rack leave. */
+    private static final int HEAP_BYTES_PER_REPLICA_BYTE_AFTER_DEPARTURE = 2;
+
+    /** No node is assumed to have a smaller heap. */
+    private static final long MIN_HEAP_BYTES = 128L << 20;
+
     /** A node holds the metadata decoded, encoded, in its file's buffers and in the system tables. */
     private static final int HEAP_BYTES_PER_METADATA_BYTE = 24;
 
     private final long heapBytes;
     private final int rangeCount;
-    private final int nodeCount;
+    private final Set<Integer> stayingIds = new HashSet<>();
     private final Map<String, Integer> factorsByKeyspace = new HashMap<>();
     private long metadataBytes;
+    private boolean isExceeded;
 
     /** @param metadataBytes the encoded size of base */
     public SchemaBudget(ClusterMetadata base, long metadataBytes, long heapBytes) {
         this.heapBytes = heapBytes;
         this.metadataBytes = metadataBytes;
         rangeCount = base.getIdentity().rangeCount();
-        nodeCount = base.getNodes().size();
+        base.getNodes().stream()
+                .filter(node -> !node.state().isDeparting())
+                .map(NodeInfo::id)
+                .forEach(stayingIds::add);
         base.getSnapshot()
                 .schema()
                 .keyspaces()
                 .forEach(keyspace -> factorsByKeyspace.put(
                         keyspace.name(), keyspace.replication().factor()));
+    }
+
+    /** Returns whether change would be refused for some heap, so that the members' heaps must be known. */
+    public static boolean dependsOnHeap(ClusterMetadata base, long metadataBytes, MetadataChange change) {
+        if (!(change instanceof SchemaChange
+                || change instanceof RingChange.Decommission
+                || change instanceof RingChange.RemoveNode)) {
+            return false;
+        }
+        var budget = new SchemaBudget(base, metadataBytes, MIN_HEAP_BYTES);
+        try {
+            budget.applyChange(new MetadataEditor(base, base.getEpoch() + 1, 0, 0, List.of()), change);
+            return false;
+        } catch (ChangeFailedException _) {
+            return budget.isExceeded;
+        }
     }
 
     /** @throws ChangeFailedException if this or editor rejects the change, which then is not counted */
@@ -55,6 +85,8 @@ public final class SchemaBudget {
             when alteration.comment() != null && !alteration.comment().isEmpty() -> applyDefinition(editor, change);
             case SchemaChange.AddColumns _, TypeChange.CreateType _, TypeChange.AddField _, TypeChange.RenameFields _ ->
                 applyDefinition(editor, change);
+            case RingChange.Decommission(var nodeId) -> applyDeparture(editor, change, nodeId);
+            case RingChange.RemoveNode(var nodeId) -> applyDeparture(editor, change, nodeId);
             default -> editor.applyChange(change);
         }
     }
@@ -62,17 +94,31 @@ public final class SchemaBudget {
     private void applyFactor(MetadataEditor editor, MetadataChange change, String keyspace, int factor) {
         var factors = new HashMap<>(factorsByKeyspace);
         factors.put(keyspace, factor);
-        long replicaBytes =
-                factors.values().stream().mapToLong(this::estimateReplicaBytes).sum();
-        requireWithinHeap(
-                "the state of keyspaceCount=" + factors.size() + " keyspaces with cluster.range_count=" + rangeCount,
-                replicaBytes,
-                HEAP_BYTES_PER_REPLICA_BYTE);
+        requireReplicasWithinHeap(factors, stayingIds.size(), HEAP_BYTES_PER_REPLICA_BYTE);
         editor.applyChange(change);
         factorsByKeyspace.put(keyspace, factor);
     }
 
-    private long estimateReplicaBytes(int factor) {
+    private void applyDeparture(MetadataEditor editor, MetadataChange change, int nodeId) {
+        if (stayingIds.contains(nodeId) && stayingIds.size() > 1) {
+            requireReplicasWithinHeap(
+                    factorsByKeyspace, stayingIds.size() - 1, HEAP_BYTES_PER_REPLICA_BYTE_AFTER_DEPARTURE);
+        }
+        editor.applyChange(change);
+        stayingIds.remove(nodeId);
+    }
+
+    private void requireReplicasWithinHeap(Map<String, Integer> factors, int nodeCount, int heapDivisor) {
+        requireWithinHeap(
+                "with nodeCount=" + nodeCount + ", the state of keyspaceCount=" + factors.size()
+                        + " keyspaces with cluster.range_count=" + rangeCount,
+                factors.values().stream()
+                        .mapToLong(factor -> estimateReplicaBytes(factor, Math.max(1, nodeCount)))
+                        .sum(),
+                heapDivisor);
+    }
+
+    private long estimateReplicaBytes(int factor, int nodeCount) {
         long copyCount = Math.min(factor, nodeCount);
         return rangeCount * copyCount * (BYTES_PER_REPLICA + (copyCount - 1) * BYTES_PER_LINK) / nodeCount;
     }
@@ -85,10 +131,12 @@ public final class SchemaBudget {
     }
 
     private void requireWithinHeap(String subject, long sizeBytes, int heapDivisor) {
+        isExceeded = sizeBytes > heapBytes / heapDivisor;
         Draft.require(
-                sizeBytes <= heapBytes / heapDivisor,
+                !isExceeded,
                 ChangeFailedException.Reason.INVALID,
                 subject + " would take " + sizeBytes + " bytes per node, above the limit of 1/" + heapDivisor
-                        + " of heapBytes=" + heapBytes + "; drop what is unused, or give every node a larger heap");
+                        + " of the smallest member's heapBytes=" + heapBytes
+                        + "; drop what is unused, or give every node a larger heap");
     }
 }

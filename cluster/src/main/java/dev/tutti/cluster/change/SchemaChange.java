@@ -18,6 +18,7 @@ public sealed interface SchemaChange extends MetadataChange
                 SchemaChange.DropColumns,
                 SchemaChange.AlterTableOptions,
                 SchemaChange.InheritDeletions,
+                SchemaChange.CorrectCreationTimes,
                 SchemaChange.TruncateTable,
                 SchemaChange.DropTable {
     /**
@@ -103,6 +104,12 @@ public sealed interface SchemaChange extends MetadataChange
      */
     record InheritDeletions(String keyspace, String table, long timestampFloorMicros, List<ColumnDrop> columnDrops)
             implements SchemaChange {}
+
+    /**
+     * Restarts the age of each table that was created or truncated by clocks that were ahead. NOT_FOUND if there is none.
+     * It needs protocol version 4.
+     */
+    record CorrectCreationTimes() implements SchemaChange {}
 
     /**
      * Gives the table a new id.

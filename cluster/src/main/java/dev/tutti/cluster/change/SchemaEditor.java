@@ -53,6 +53,7 @@ final class SchemaEditor {
             case SchemaChange.DropColumns drop -> dropColumns(drop);
             case SchemaChange.AlterTableOptions alteration -> alterOptions(alteration);
             case SchemaChange.InheritDeletions inheritance -> inheritDeletions(inheritance);
+            case SchemaChange.CorrectCreationTimes _ -> correctCreationTimes();
             case SchemaChange.TruncateTable truncation -> truncateTable(truncation);
             case SchemaChange.DropTable(var keyspace, var table, var clientTimestamp) -> {
                 int tableId = requireTable(keyspace, table).id();
@@ -276,6 +277,23 @@ final class SchemaEditor {
                         policy.graceMicros(),
                         policy.creationMicros(),
                         Math.max(policy.timestampFloorMicros(), floorMicros)));
+    }
+
+    private void correctCreationTimes() {
+        List<TableMetadata> tables = draft.tables.values().stream()
+                .filter(table -> table.gracePolicy().isCreatedInFuture(draft.latestMicros))
+                .toList();
+        require(!tables.isEmpty(), NOT_FOUND, "no table was created after nowMicros=" + draft.latestMicros);
+        for (TableMetadata table : tables) {
+            GracePolicy policy = table.gracePolicy();
+            putTable(
+                    table,
+                    table.columns(),
+                    table.droppedColumnIds(),
+                    table.columnDrops(),
+                    table.options(),
+                    new GracePolicy(policy.graceMicros(), draft.latestMicros, policy.timestampFloorMicros()));
+        }
     }
 
     private void updateTable(

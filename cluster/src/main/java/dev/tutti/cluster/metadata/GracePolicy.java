@@ -1,5 +1,7 @@
 package dev.tutti.cluster.metadata;
 
+import java.util.concurrent.TimeUnit;
+
 /**
  * Ties purging to the refusal of backdated writes: a timestamp that may be purged at some time is refused at every
  * later stamp, so no write can slip under a purged tombstone.
@@ -11,6 +13,8 @@ package dev.tutti.cluster.metadata;
 public record GracePolicy(long graceMicros, long creationMicros, long timestampFloorMicros) {
     /** The period of a table in import mode. It is over 100,000 years, yet adding a time to it cannot overflow. */
     public static final long ENDLESS_GRACE_MICROS = Long.MAX_VALUE / 2;
+
+    private static final long MAX_CREATION_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     /**
      * Returns the highest stamp, timestamp and expiry of a tombstone that may be purged at a range watermark, or
@@ -38,6 +42,11 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
                         ? " It had outlived its grace period before import_mode was set."
                         : "")
                 + " To import them, create a table with import_mode = true, or set that and TRUNCATE this one, losing its rows";
+    }
+
+    /** Returns whether the clock that set creationMicros was ahead, which delays purging by its error. */
+    public boolean isCreatedInFuture(long nowMicros) {
+        return creationMicros > nowMicros + MAX_CREATION_LEAD_MICROS;
     }
 
     /** Changes the grace period at wall time nowMicros. What was refused then stays refused. */

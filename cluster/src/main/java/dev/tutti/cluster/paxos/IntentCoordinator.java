@@ -98,7 +98,8 @@ public final class IntentCoordinator {
                 .thenCompose(metadata -> waitForMembers(metadata.getEpoch(), requiresAllMembers))
                 .thenCompose(silentAddresses -> {
                     CompletableFuture<ClusterMetadata> result = silentAddresses.isEmpty()
-                            ? proposer.propose(change, precondition.andThen(latest -> requireIntent(latest, intentId)))
+                            ? proposer.enqueueChange(
+                                    change, precondition.andThen(latest -> requireIntent(latest, intentId)))
                             : CompletableFuture.failedFuture(createRefusal(silentAddresses + " stopped answering"));
                     // Queued in the same task, so it shares the change's entry. The acceptors repeat it if it fails.
                     var _ = proposer.propose(new IntentChange.EndIntent(intentId));

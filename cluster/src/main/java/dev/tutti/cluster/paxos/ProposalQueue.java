@@ -46,12 +46,14 @@ final class ProposalQueue {
     }
 
     private final MemberContext context;
+    private final HeapSurvey heapSurvey;
     private final List<Proposal> waiting = new ArrayList<>();
     private final List<Proposal> offered = new ArrayList<>();
     private @Nullable LogEntry offeredEntry;
 
-    ProposalQueue(MemberContext context) {
+    ProposalQueue(MemberContext context, HeapSurvey heapSurvey) {
         this.context = context;
+        this.heapSurvey = heapSurvey;
     }
 
     CompletableFuture<ClusterMetadata> add(MetadataChange change, Consumer<ClusterMetadata> precondition) {
@@ -97,10 +99,7 @@ final class ProposalQueue {
         waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, clusterMicros, downNodeIds);
-        var budget = new SchemaBudget(
-                base,
-                context.log().getEncodedHead().length,
-                Runtime.getRuntime().maxMemory());
+        var budget = new SchemaBudget(base, context.log().getEncodedHead().length, heapSurvey.getMinHeapBytes());
         var changes = new ArrayList<MetadataChange>();
         for (Proposal proposal : offered) {
             try {

@@ -3,6 +3,7 @@ package dev.tutti.cluster.paxos;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.SchemaBudget;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.EpochBroadcaster;
@@ -31,6 +32,7 @@ public final class Proposer {
     private final LivenessView liveness;
     private final BooleanSupplier isClockTrusted;
     private final ClusterClock clock;
+    private final HeapSurvey heapSurvey;
     private final ProposalQueue queue;
 
     private @Nullable Cancellable expiryTimer;
@@ -51,7 +53,9 @@ public final class Proposer {
         this.broadcaster = broadcaster;
         this.liveness = liveness;
         this.isClockTrusted = isClockTrusted;
-        queue = new ProposalQueue(context);
+        heapSurvey =
+                new HeapSurvey(context, liveness::isAlive, Runtime.getRuntime().maxMemory());
+        queue = new ProposalQueue(context, heapSurvey);
     }
 
     /** Returns published metadata that contains the change, or fails with {@link ChangeFailedException}. */
@@ -63,6 +67,18 @@ public final class Proposer {
      * @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException}
      */
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
+        return SchemaBudget.dependsOnHeap(context.getMetadata(), context.log().getEncodedHead().length, change)
+                ? heapSurvey.queryMembers().thenCompose(_ -> enqueueChange(change, precondition))
+                : enqueueChange(change, precondition);
+    }
+
+    /** Returns whether a schema change would be offered to the acceptors now. */
+    boolean isClockTrusted() {
+        return isClockTrusted.getAsBoolean();
+    }
+
+    /** Unlike {@link #propose}, keeps the order of the calls, and relies on the heaps that are already known. */
+    CompletableFuture<ClusterMetadata> enqueueChange(MetadataChange change, Consumer<ClusterMetadata> precondition) {
         CompletableFuture<ClusterMetadata> result = queue.add(change, precondition);
         if (!isRunning) {
             isRunning = true;

@@ -3,6 +3,7 @@ package dev.tutti.cluster.change;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createReplication;
 import static dev.tutti.cluster.TestMetadata.createTable;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +47,31 @@ class SchemaBudgetTest {
         assertThatThrownBy(() -> editor.accept(createTable("keyspace0", "table0")))
                 .hasMessageContaining("already exists");
         editor.accept(new SchemaChange.DropTable("keyspace0", "table0"));
+    }
+
+    @Test
+    void refusesDepartureThatLeavesTooFewNodesForReplicas() {
+        ClusterMetadata base = TestMetadata.createCluster(1 << 16, 4, 4, 4);
+        var budget = new SchemaBudget(base, 0, HEAP_BYTES);
+        var editor = new MetadataEditor(base, base.getEpoch() + 1, 1, 1, List.of(7));
+        createKeyspaces(change -> budget.applyChange(editor, change), 18);
+        IntStream.rangeClosed(1, 6).forEach(nodeId -> budget.applyChange(editor, new RingChange.Decommission(nodeId)));
+
+        assertThatThrownBy(() -> budget.applyChange(editor, new RingChange.Decommission(8)))
+                .hasMessageContaining("nodeCount=5");
+        assertThatThrownBy(() -> budget.applyChange(editor, new RingChange.RemoveNode(7)))
+                .hasMessageContaining("nodeCount=5");
+        budget.applyChange(editor, new RingChange.Decommission(6));
+    }
+
+    @Test
+    void dependsOnHeapOnlyForLargeSchema() {
+        MetadataChange creation = createKeyspace("music", 3);
+
+        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(4096, 1, 1, 1), 0, creation))
+                .isFalse();
+        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(1 << 16, 1, 1, 1), 0, creation))
+                .isTrue();
     }
 
     private static void createKeyspaces(Consumer<MetadataChange> editor, int keyspaceCount) {

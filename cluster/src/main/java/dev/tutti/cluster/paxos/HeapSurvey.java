@@ -1,0 +1,60 @@
+package dev.tutti.cluster.paxos;
+
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+
+/** Finds the smallest heap among the members. A silent one counts with its last answer, if any. Confined to the control loop. */
+final class HeapSurvey {
+    private static final double TIMEOUT_INTERVALS = 1;
+
+    record Query(UUID clusterId) implements MemberContext.Request {}
+
+    private static final RpcMethod<Query, Long> GET_HEAP_BYTES =
+            new RpcMethod<>("cluster.heapBytes", Query.class, Long.class);
+
+    private final MemberContext context;
+    private final IntPredicate isAlive;
+    private final long localHeapBytes;
+    private final Map<Long, Long> heapBytesByDiskId = new HashMap<>();
+
+    HeapSurvey(MemberContext context, IntPredicate isAlive, long localHeapBytes) {
+        this.context = context;
+        this.isAlive = isAlive;
+        this.localHeapBytes = localHeapBytes;
+        context.register(GET_HEAP_BYTES, (_, _) -> CompletableFuture.completedFuture(localHeapBytes));
+    }
+
+    /** Asks every live member. Never fails. */
+    CompletableFuture<?> queryMembers() {
+        return Futures.collect(context.getMetadata().getNodes().stream()
+                .filter(node -> node.id() != context.localNodeId() && isAlive.test(node.id()))
+                .map(this::queryMember)
+                .toList());
+    }
+
+    private CompletableFuture<Void> queryMember(NodeInfo node) {
+        return context.rpc()
+                .call(
+                        context.getControlEndpoint(context.getMetadata(), node.id()),
+                        GET_HEAP_BYTES,
+                        new Query(context.getClusterId()),
+                        context.toNanos(TIMEOUT_INTERVALS))
+                .thenAccept(heapBytes -> heapBytesByDiskId.put(node.diskId(), heapBytes))
+                .exceptionally(_ -> null);
+    }
+
+    long getMinHeapBytes() {
+        return context.getMetadata().getNodes().stream()
+                .filter(node -> !node.state().isDeparting())
+                .mapToLong(node -> heapBytesByDiskId.getOrDefault(node.diskId(), localHeapBytes))
+                .min()
+                .orElse(localHeapBytes);
+    }
+}

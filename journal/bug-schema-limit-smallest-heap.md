@@ -1,0 +1,16 @@
+# The schema's size limit ignored smaller heaps and departures
+
+**Found by** a model-run review of [the limit](bug-many-keyspaces.md), and reproduced on real nodes.
+
+**Symptom.** With 65,536 ranges, a node of 2 GiB accepted keyspaces that exhausted a member of 400 MiB. Decommissions raised each node's share without any check.
+
+**Cause.** `SchemaBudget` used the proposer's heap, and checked only schema changes.
+
+**Fix.** `HeapSurvey` asks the live members for their heaps before a change that a heap of 128 MiB would refuse, so small schemas pay nothing. A departure
+is refused if the state per node would exceed half of the smallest heap; the limit of a quarter would have blocked the removal of one dead node.
+
+**Options that lost.** A heap size in the metadata costs an epoch whenever a node's heap changes.
+
+**Cost.** Such a change waits up to 1 s for a silent member. A member that is down, or that joins or restarts later, can still have too small a heap; that stops only itself.
+
+**Tests.** `SmallestHeapTest`, `SchemaBudgetTest.refusesDepartureThatLeavesTooFewNodesForReplicas`.
