@@ -28,12 +28,20 @@ Registering other scalar codecs does not reach into tuples, and the driver's tok
 
 ## Verification
 
-Neither cqlsh nor DSBulk could be installed. The files were written by the libraries that they use, with the settings in their
+At first neither cqlsh nor DSBulk could be installed. The files were written by the libraries that they use, with the settings in their
 sources: Python 3.11's `csv` behind a copy of cqlsh's escaping rules, and univocity-parsers 2.9.1.
 
 | Input | Result |
 |---|---|
 | 329 awkward strings as a column and in a list, a map and a tuple; both writers, with and without `DIALECT`; exported and imported again | All exact |
 | 120 of them alone in a file, from both writers and as RFC 4180, without `DIALECT` | 283 exact, 77 refused as ambiguous |
+
+Later, cqlsh 4.1.7 and DSBulk 1.10.0 exported a table of Tutti with 133 rows, 26 column types and a static column, and each file was imported and compared as bytes.
+
+| Export | Result |
+|---|---|
+| cqlsh with a header; without one and with `DIALECT` | Exact, but for a `double` that cqlsh had rounded. cqlsh itself failed on a null inside a tuple or user-defined type |
+| DSBulk with Base64 blobs and a header; with hexadecimal ones and none; both with `DIALECT` | Exact, but for null frozen lists, which DSBulk writes as empty ones |
+| Without `DIALECT`: cqlsh without a header; DSBulk with Base64 | Refused, with the remedy |
 
 cqlsh's dates and timestamps outside the years 1000 to 9999 are refused. Older exports of Tutti that contain an escaped formula need `DIALECT = 'tutti'`.

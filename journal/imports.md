@@ -43,4 +43,4 @@ cells. A marker's timestamp cannot be read; any time before the first dual write
 
 Spark's connector divides the rows' bytes in `system.size_estimates` by the share of the ring that they cover, and does not read
 `table_estimates`. The rows come from the files' summaries, on demand and off the loops, so an idle table costs nothing; Cassandra
-recomputes them on a timer. Memtables are left out, as in Cassandra. Neither Spark nor DSBulk was run.
+recomputes them on a timer. Memtables are left out, as in Cassandra. Spark was not run; [DSBulk's unload](csv-dialects.md#verification) was.

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -145,6 +146,41 @@ class SnapshotTest {
             flipMiddleByte(damagedFile);
             cluster.runCommand(1, "restore", location).assertSuccess("303 rows");
             assertThat(cluster.runCql(QUERY)).isEqualTo(expected);
+        }
+    }
+
+    /** The open of a named pipe without a writer blocks, as any access to a hung mount does. */
+    @Test
+    void nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles() throws Exception {
+        String location = "--directory=" + directory;
+        try (var cluster = TestCluster.start("restore-blocked", 1, Map.of("shards", "1"), false)) {
+            cluster.runCql("""
+                    CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
+                    CREATE TABLE test.t (id int PRIMARY KEY);
+                    INSERT INTO test.t (id) VALUES (1)""").assertSuccess();
+            cluster.runCommand(1, "snapshot", location).assertSuccess();
+            Path file = listFiles(directory).getFirst();
+            Files.delete(file);
+            CommandResult.runProcess(new ProcessBuilder("mkfifo", file.toString()))
+                    .assertSuccess();
+
+            Thread restore = Thread.startVirtualThread(
+                    () -> cluster.runCommand(1, "restore", location, "--rename=test=restored", "--concurrency=100"));
+            try {
+                TestCluster.awaitCondition("the restore has begun")
+                        .untilAsserted(() ->
+                                cluster.runCql("DESCRIBE TABLE restored.t").assertSuccess());
+                // A schema change needs a thread of the pool for disk reads, which the restore's requests would fill.
+                for (int index = 0; index < 3; index++) {
+                    Thread.sleep(Duration.ofSeconds(1));
+                    cluster.runCql("CREATE TABLE test.t" + index + " (id int PRIMARY KEY)")
+                            .assertSuccess();
+                }
+                assertThat(restore.isAlive()).isTrue();
+            } finally {
+                restore.interrupt();
+                restore.join();
+            }
         }
     }
 

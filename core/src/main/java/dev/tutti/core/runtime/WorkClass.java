@@ -7,5 +7,7 @@ public enum WorkClass {
     /** Disk reads and other work for which a client waits. Tasks run concurrently. */
     READ,
     /** Flushes, compaction, scans and transfers, at low priority. Tasks run concurrently. */
-    BACKGROUND
+    BACKGROUND,
+    /** Reads of a snapshot's directory, which block indefinitely if its mount hangs. Tasks run concurrently. */
+    BACKUP
 }

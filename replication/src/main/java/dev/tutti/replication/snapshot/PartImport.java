@@ -62,7 +62,7 @@ final class PartImport {
 
     static CompletableFuture<ImportProgress> run(
             EventLoop loop, FileSystem fileSystem, RowRestorer restorer, PartImportRequest request) {
-        return loop.submitBlocking(WorkClass.READ, () -> openPart(fileSystem, request))
+        return loop.submitBlocking(WorkClass.BACKUP, () -> openPart(fileSystem, request))
                 .thenCompose(reader -> {
                     int tableId = request.target().table().id();
                     byte[] afterKey = request.afterKey();
@@ -77,7 +77,7 @@ final class PartImport {
                                     scanner.estimateMemoryBytes() + BATCH_COPY_COUNT * RowRestorer.MAX_BATCH_BYTES,
                                     () -> new PartImport(loop, restorer, scanner).importBatches());
                     return result.handle((_, _) -> reader)
-                            .thenCompose(_ -> loop.submitBlocking(WorkClass.READ, () -> {
+                            .thenCompose(_ -> loop.submitBlocking(WorkClass.BACKUP, () -> {
                                 reader.close();
                                 return reader;
                             }))
@@ -97,7 +97,7 @@ final class PartImport {
     private CompletableFuture<ImportProgress> importBatches() {
         return Futures.repeatWhile(
                         loop,
-                        () -> loop.submitBlocking(WorkClass.READ, this::readBatch)
+                        () -> loop.submitBlocking(WorkClass.BACKUP, this::readBatch)
                                 .thenCompose(restorer::writeBatch)
                                 .thenApply(_ -> !isFinished))
                 .thenApply(_ -> new ImportProgress(rowCount, lastKey));

@@ -221,7 +221,7 @@ public final class SnapshotService {
         var directory = new SnapshotDirectory(Path.of(path));
         return Futures.callOn(
                 firstLoop,
-                () -> firstLoop.submitBlocking(WorkClass.READ, () -> {
+                () -> firstLoop.submitBlocking(WorkClass.BACKUP, () -> {
                     if (!fileSystem.exists(directory.getIncompleteManifest())) {
                         throw directory.createNotMountedError(directory.getIncompleteManifest());
                     }

@@ -38,6 +38,7 @@ public final class NodeThreads implements AutoCloseable {
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
         Executor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
+        Executor backupPool = createPool(namePrefix + "-backup-", READ_THREADS_PER_SHARD * shardCount, false);
         var memoryBudget = HeapDivision.ofThisProcess(shardCount).createMemoryBudget();
         BiFunction<String, LoopThread.Policy, LoopThread> createThread = (name, policy) -> {
             var thread = new LoopThread(namePrefix + "-" + name, policy, overruns, failureListener);
@@ -50,6 +51,7 @@ public final class NodeThreads implements AutoCloseable {
                 case LOG -> syncThread;
                 case READ -> readPool;
                 case BACKGROUND -> backgroundPool;
+                case BACKUP -> backupPool;
             });
         };
         controlLoop = createLoop.apply("control", createThread.apply("control", LoopThread.Policy.NONE));
