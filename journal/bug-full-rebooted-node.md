@@ -6,7 +6,8 @@
 
 **Cause.** A rebooted replica is confirmed by pulling all its peers, which a full disk refuses. A fill needed every departing replica to be confirmed, so the ranges never left.
 
-**Fix.** A fill is also complete once it has pulled *all* current replicas, each whole and checked by its peers' witnesses. That is the evidence that would have confirmed them.
+**Fix.** A fill is also complete once it has pulled *all* current replicas, all but one of them whole and checked by their peers' witnesses.
+That is the evidence that would have confirmed them, or rebuilt the one that lost data.
 `tutti status` names the full disk and the remedies.
 
 **What remains.** Two full replicas serve no QUORUM read until they get space, their ranges move, or `tutti trust-disk` runs. Neither can store what the third holds, and that may

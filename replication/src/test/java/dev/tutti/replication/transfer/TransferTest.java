@@ -1,6 +1,7 @@
 package dev.tutti.replication.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.core.bytes.ByteWriter;
@@ -21,6 +22,7 @@ import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedMachine;
 import dev.tutti.core.simulation.SimulatedProcess;
 import dev.tutti.core.simulation.Simulation;
+import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.storage.StorageEngine;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageSettings;
@@ -35,6 +37,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -405,6 +408,24 @@ class TransferTest {
                 _ -> {}));
 
         assertThat(receiver.counters().getReceivedRowCount()).isOne();
+    }
+
+    /** The open bugs of transfers that README.md lists. Each test asserts the correct behavior. */
+    @Nested
+    class TransferKnownIssuesTest {
+        @Test
+        @ExpectedFailure("other transfers leave no memory")
+        void pullsLargeRowsWhileAnotherTransferOfThemIsSlow() {
+            write(sender, List.of(createWrite(0, 0, 10, new byte[8 << 20])));
+            simulation.await(sender.storage().flush());
+            receiverSliceDelay = SETTINGS.timeout().multipliedBy(2);
+            CompletableFuture<Void> slowPull = pull(ALL_ATOMS, _ -> {});
+            simulation.runFor(SETTINGS.timeout().dividedBy(2));
+            assertThat(slowPull).isNotDone();
+            receiverSliceDelay = Duration.ZERO;
+
+            assertThatCode(() -> simulation.await(pull(ALL_ATOMS, _ -> {}))).doesNotThrowAnyException();
+        }
     }
 
     private void fillReceiverDisk(long freeBytes) {

@@ -8,6 +8,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class AuditTest {
@@ -27,6 +28,19 @@ class AuditTest {
                 purged.getDataNode().getShard(0).convergence().getStatus().counters();
         assertThat(counters.receivedRowCount()).isOne();
         assertThat(counters.auditRepairedRowCount()).isZero();
+    }
+
+    @Test
+    void comparesNothingByWrongClock() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode fast = scenario.getNode(0);
+        fast.getMachine().getClock().setOffsetMicros(TimeUnit.DAYS.toMicros(1));
+
+        CompletableFuture<?> repair = fast.call(node -> node.repair(true));
+        scenario.simulation.runUntil(repair::isDone);
+
+        assertThat(repair).isCompletedExceptionally();
+        assertThat(repair.exceptionNow()).hasMessageContaining("clock is not confirmed");
     }
 
     @Test

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FullDiskTest {
     private final Scenario scenario = new Scenario(1, 3, 3);
@@ -38,11 +40,17 @@ class FullDiskTest {
         assertThat(writeValue(4)).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
-    @Test
-    void movesRangesAwayFromRebootedNodeThatCannotPull() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void movesRangesAwayFromRebootedNodeThatCannotPull(boolean isRebuilding) {
         SimulatedNode full = scenario.getNode(2);
         scenario.pauseRepair();
         scenario.writeOnlyTo(List.of(scenario.getNode(0), full), key, scenario.createValue(0, 1));
+        if (isRebuilding) {
+            full.getMachine().losePower();
+            full.getMachine().getDisk().erase();
+            full.setReplacedAddress(full.getAddress());
+        }
         scenario.rebootWithoutPulls(List.of(full));
         SimulatedNode joiner = scenario.cluster.addNode(full.getRack());
         joiner.start();

@@ -155,6 +155,12 @@ public final class Auditor {
         if (!links.stream().allMatch(link -> link.isCurrent() && link.replica.isReady())) {
             return CompletableFuture.failedFuture(new TransferException("a range to audit is moving or not ready"));
         }
+        long wallMicros = context.loop().getClock().getWallMicros();
+        // A fast clock would leave out the live cells of a write that have a TTL, and import the rest of it.
+        if (!context.cluster().isClockTrusted()) {
+            return CompletableFuture.failedFuture(new TransferException(
+                    "the audit cannot tell expired cells, as this node's clock is not confirmed"));
+        }
         long[] watermarks = links.stream()
                 .mapToLong(link -> link.replica.getDurableWatermark())
                 .toArray();
@@ -164,15 +170,18 @@ public final class Auditor {
                 .gracePolicy()
                 .getRefusalHorizonMicros(Arrays.stream(watermarks).max().orElseThrow());
         var garbage = new TransferScope.Garbage(
-                minWatermark, horizon, maxHorizon, computeMaxExpiry(definition), definition.droppedColumnIds());
+                minWatermark,
+                horizon,
+                maxHorizon,
+                computeMaxExpiry(definition, wallMicros),
+                definition.droppedColumnIds());
         Pull pull = pullFactory.createAuditPull(links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
                 .whenComplete((_, _) -> lostRowCount += pull.getLostRowCount());
     }
 
     /** Bounds the expiry horizons at which both ends open their scanners, which they do within two timeouts. */
-    private long computeMaxExpiry(TableMetadata definition) {
-        long wallMicros = context.loop().getClock().getWallMicros();
+    private long computeMaxExpiry(TableMetadata definition, long wallMicros) {
         long timeoutMicros =
                 TimeUnit.MICROSECONDS.convert(context.settings().transfer().timeout());
         return Math.min(wallMicros, definition.gracePolicy().getRefusalHorizonMicros(wallMicros + 2 * timeoutMicros));

@@ -52,15 +52,19 @@ public final class ReadinessRules {
     }
 
     /**
-     * The same evidence would confirm a restarted source. One with a full disk cannot collect it, and gets space only
-     * once its ranges have moved.
+     * The same evidence would confirm a restarted source, or rebuild one that has lost data. One with a full disk cannot
+     * collect it, and gets space only once its ranges have moved.
      */
     private static boolean hasPulledAllReplicas(RangeReplica replica, FillTask task, long requiredStamp) {
-        return task.sources().length + (task.isRetained() ? 1 : 0)
-                        == replica.getReplicaSet().current().length
+        int currentCount = replica.getReplicaSet().current().length;
+        long lostCount = Arrays.stream(task.sources())
+                .filter(nodeId -> !isCovered(replica, nodeId, requiredStamp)
+                        && !wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.WHOLE | SourceFlags.INTACT))
+                .count();
+        return task.sources().length + (task.isRetained() ? 1 : 0) == currentCount
+                && lostCount <= Math.min(1, currentCount - 1)
                 && Arrays.stream(task.sources())
-                        .allMatch(nodeId -> isCovered(replica, nodeId, requiredStamp)
-                                || wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.WHOLE | SourceFlags.INTACT));
+                        .allMatch(nodeId -> wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.PULLABLE));
     }
 
     /** Returns whether the replica answers reads, and has every write up to requiredStamp that a majority has. */
