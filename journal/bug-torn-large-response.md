@@ -13,6 +13,8 @@ and a page behind many deleted or unmatched rows had the same fault.
 2. Otherwise it starts over. If all rows beyond its first read are as in the pass before, it shows the moment of its first read. So writes at the near end, as in a descending time series, do none either.
 3. After three passes it is `Invalid`. That is the only error whose message every driver shows, and none retries.
 
+A model-run test of the first version found that range deletes at the near end still failed every pass, since any new range tombstone counted as a change. Only those that reach beyond the first read do now.
+
 | Rejected | Why |
 |---|---|
 | Pin a view on each replica | Memtables merge writes in place, so a pin needs a copy or a frozen memtable, which a dead coordinator leaves behind. A hedge reaches a replica without it |
@@ -37,4 +39,4 @@ Smaller responses are unaffected.
 **Why pages cannot be fixed.** The client has received the earlier page, so the response cannot start over. Showing the later page at the earlier moment needs old versions for as long as a client
 may keep a paging state, on every replica, and that state has no expiry. Refusing the page if earlier rows have changed would read all of them again for each page, and no live partition could be paged.
 
-**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the four after it. `CqlKnownIssuesTest` has expected failures for pages and for differing replicas.
+**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the five after it. `CqlKnownIssuesTest` has expected failures for pages and for both remaining cases.

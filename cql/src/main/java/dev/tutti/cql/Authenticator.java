@@ -27,8 +27,7 @@ public interface Authenticator {
      * Checks a password, in the same time whether or not the role exists.
      *
      * @param passwordHash the role's hash in cluster metadata, or null if no such role may log in
-     * @param clientAddress its checks wait behind those of addresses that have sent fewer wrong passwords; empty if
-     *     the client has logged in
+     * @param clientAddress its checks wait behind those of addresses that have sent fewer wrong passwords
      */
     CompletableFuture<LoginResult> checkPassword(
             String roleName, String password, @Nullable String passwordHash, String clientAddress);
@@ -37,6 +36,6 @@ public interface Authenticator {
     @Nullable
     String getAdministratorHash();
 
-    /** Returns a salted hash to store in cluster metadata. */
-    CompletableFuture<String> hashPassword(String password);
+    /** Returns a salted hash to store in cluster metadata: currentHash if password matches it, since another would end connections. */
+    CompletableFuture<String> hashPassword(String password, @Nullable String currentHash);
 }

@@ -56,6 +56,30 @@ class CqlKnownIssuesTest {
         }
     }
 
+    @Test
+    @ExpectedFailure("count beside a short-lived pair of rows")
+    void countsWholeWriteWhoseDeletionIsRepairedDuringTheCount() {
+        TestClient client = node.connect();
+        client.run(
+                "CREATE TABLE t (k int, c int, v int, PRIMARY KEY (k, c))",
+                "UPDATE t SET v = 1 WHERE k = 1 AND c IN (1, 2, 3, 4)");
+        // Reads omit repaired tombstones, so the partition then looks as it did before the write.
+        Runnable deleteAndRepairPair = node.data.captureRows();
+        client.run("UPDATE t SET v = 1 WHERE k = 1 AND c IN (0, 5)");
+        Runnable writePair = node.data.captureRows();
+        node.data.setMaxReadRowCount(3);
+
+        for (int readIndex = 1; readIndex <= 10; readIndex++) {
+            int overlappingRead = node.data.getReadCount() + readIndex;
+            node.data.setReadListener(
+                    () -> (node.data.getReadCount() == overlappingRead ? writePair : deleteAndRepairPair).run());
+
+            assertThat(client.select("SELECT count(*) FROM t WHERE k = 1").getFirst())
+                    .as("count beside a short-lived pair of rows")
+                    .isIn("4", "6");
+        }
+    }
+
     private void applyBeforeSecondRead(TestClient client, String statement) {
         node.data.setWritesApplied(false);
         client.run(statement);

@@ -256,6 +256,24 @@ class PagingTest {
         assertThat(count).isEven().isBetween(3_002, 3_398);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"ASC", "DESC"})
+    void countsAPartitionWhoseFirstRowsAreTrimmedDuringEveryRead(String direction) {
+        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 3_000) + ")");
+        node.data.setMaxReadRowCount(700);
+        applyBeforeReads(
+                0,
+                IntStream.range(1, 200)
+                        .mapToObj(index -> "DELETE FROM t WHERE k = 1 AND c "
+                                + (direction.equals("ASC") ? "< " + 2 * index : ">= " + (3_000 - 2 * index)))
+                        .toList());
+
+        int count = Integer.parseInt(client.select("SELECT count(*) FROM t WHERE k = 1 ORDER BY c " + direction)
+                .getFirst());
+
+        assertThat(count).isEven().isBetween(2_604, 2_998);
+    }
+
     @Test
     void countsInsertedRowsWhileTheirOtherColumnsAreUpdated() {
         IntStream.range(0, 20).forEach(row -> client.run("INSERT INTO t (k, c) VALUES (1, " + row + ")"));

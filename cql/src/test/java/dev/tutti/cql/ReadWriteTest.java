@@ -86,6 +86,9 @@ class ReadWriteTest {
                     .formatted((int) (4_000 * Math.pow(1.04, index)), index));
         }
 
+        // Each has its own times, a path of 9 bytes and a value of 6.
+        int exactCellCount = countLiveCells() - 300;
+        assertThat(exactCellCount * (2 * Long.BYTES + 9 + 6)).isGreaterThan(4 << 10);
         assertThat(client.select("SELECT count(*) FROM d")).containsExactly("1");
         assertThat(client.select("SELECT DISTINCT k FROM d")).containsExactly("1");
         assertThat(client.select("SELECT c, note FROM d WHERE k = 1")).containsExactly("9.90 null");
@@ -366,6 +369,12 @@ class ReadWriteTest {
                     .formatted(1_000_000 + index, assignment.formatted(index, index - 1)));
         }
 
+        assertThat(countLiveCells()).isBetween(2, 3);
+        assertThat(client.select("SELECT c, e FROM d")).containsExactly("9.90 {1000}");
+    }
+
+    /** Returns the cells of the only row that was written, its exact clustering cells included. */
+    private int countLiveCells() {
         byte[] rows = new RowMerger()
                 .mergeRowLists(
                         node.data.getMutations().stream().map(Mutation::rows).toList());
@@ -375,7 +384,6 @@ class ReadWriteTest {
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
             liveCellCount += atom.isTombstone() ? 0 : 1;
         }
-        assertThat(liveCellCount).isBetween(2, 3);
-        assertThat(client.select("SELECT c, e FROM d")).containsExactly("9.90 {1000}");
+        return liveCellCount;
     }
 }

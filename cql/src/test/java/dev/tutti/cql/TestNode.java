@@ -107,10 +107,8 @@ final class TestNode implements Authenticator {
         if (roleName.equals(ADMINISTRATOR) && password.equals(administratorPassword)) {
             return CompletableFuture.completedFuture(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
         }
-        return hashPassword(password)
-                .thenApply(hash -> passwordHash != null && removeSalt(hash).equals(removeSalt(passwordHash))
-                        ? LoginResult.ACCEPTED
-                        : LoginResult.REJECTED);
+        return hashPassword(password, passwordHash)
+                .thenApply(hash -> hash.equals(passwordHash) ? LoginResult.ACCEPTED : LoginResult.REJECTED);
     }
 
     @Override
@@ -119,14 +117,13 @@ final class TestNode implements Authenticator {
     }
 
     @Override
-    public CompletableFuture<String> hashPassword(String password) {
-        CompletableFuture<String> hash = nextHashGate.thenApply(_ -> saltCount++ + "$" + password.hashCode());
+    public CompletableFuture<String> hashPassword(String password, String currentHash) {
+        CompletableFuture<String> hash =
+                nextHashGate.thenApply(_ -> currentHash != null && currentHash.endsWith("$" + password.hashCode())
+                        ? currentHash
+                        : saltCount++ + "$" + password.hashCode());
         nextHashGate = CompletableFuture.completedFuture(null);
         return hash;
-    }
-
-    private static String removeSalt(String hash) {
-        return hash.substring(hash.indexOf('$') + 1);
     }
 
     void setAdministratorPassword(String password) {

@@ -82,6 +82,20 @@ class SecurityTest {
     }
 
     @Test
+    void shellContinuesAfterChangingItsOwnPassword() throws Exception {
+        cluster.runCql(
+                        "CREATE ROLE owner WITH PASSWORD = 'old' AND LOGIN = true; GRANT SELECT ON KEYSPACE test TO owner")
+                .assertSuccess();
+        String[] login = {
+            "--username=owner", "--password-file=" + Files.writeString(directory.resolve("owner-password"), "old")
+        };
+        String script = "USE test; ALTER ROLE Owner WITH PASSWORD = 'it''s new';"
+                + "SELECT value FROM pairs WHERE key = 1;".repeat(10);
+
+        runAs(login, "shell", "-e", script).assertSuccess("value1");
+    }
+
+    @Test
     void openConnectionLosesItsRoleAndCannotTakeOverANewOne() {
         String create = "CREATE ROLE app WITH SUPERUSER = true AND LOGIN = true AND PASSWORD = ";
         String select = "SELECT value FROM test.pairs WHERE key = 1";

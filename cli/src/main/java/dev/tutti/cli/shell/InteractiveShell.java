@@ -1,6 +1,5 @@
 package dev.tutti.cli.shell;
 
-import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.cli.support.Errors;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -21,18 +20,19 @@ final class InteractiveShell {
             Pattern.compile("(?i)\\s*(EXIT|QUIT|HELP|\\?|CONSISTENCY(\\s+\\w+)?)\\s*");
     private static final Pattern SECRET = Pattern.compile("(?i)\\bPASSWORD\\b");
 
-    private final CqlSession session;
+    private final ShellSession session;
     private final Terminal terminal;
     private final LineReader reader;
     private final StatementRunner runner;
 
-    InteractiveShell(CqlSession session, Terminal terminal, Path historyFile) {
+    InteractiveShell(ShellSession session, Terminal terminal, Path historyFile) {
         this.session = session;
         this.terminal = terminal;
         reader = LineReaderBuilder.builder()
                 .terminal(terminal)
                 .parser(new StatementParser())
-                .completer(new CqlCompleter(session))
+                .completer((lineReader, line, candidates) ->
+                        new CqlCompleter(session.getSession()).complete(lineReader, line, candidates))
                 .history(new SecretFreeHistory())
                 .variable(LineReader.HISTORY_FILE, historyFile)
                 .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P . ")
@@ -47,7 +47,7 @@ final class InteractiveShell {
     void run() {
         terminal.writer()
                 .println("Connected to cluster '"
-                        + session.getMetadata().getClusterName().orElse("")
+                        + session.getSession().getMetadata().getClusterName().orElse("")
                         + "' at consistency level QUORUM. Type HELP for help.");
         while (true) {
             try {
@@ -72,7 +72,8 @@ final class InteractiveShell {
     }
 
     private String createPrompt() {
-        return "tutti" + session.getKeyspace().map(name -> ":" + name).orElse("") + "> ";
+        return "tutti"
+                + session.getSession().getKeyspace().map(name -> ":" + name).orElse("") + "> ";
     }
 
     private boolean confirmNextPage() {

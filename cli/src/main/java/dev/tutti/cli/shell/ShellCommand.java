@@ -1,6 +1,5 @@
 package dev.tutti.cli.shell;
 
-import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.ConnectionOptions;
 import dev.tutti.cli.support.ProgressBars;
@@ -66,10 +65,11 @@ public final class ShellCommand extends Subcommand {
     @Override
     protected void run(PrintWriter output) throws IOException {
         Script script = readScript();
-        try (CqlSession session =
-                Sessions.connect(new InetSocketAddress(connection.getHost(), port), connection.readLogin())) {
+        try (var session = new ShellSession(
+                connection.readLogin(),
+                login -> Sessions.connect(new InetSocketAddress(connection.getHost(), port), login))) {
             if (keyspace != null) {
-                session.execute("USE " + keyspace);
+                session.getSession().execute("USE " + keyspace);
             }
             if (script != null) {
                 runScript(script, new StatementRunner(session, output, getErrorOutput(), () -> true));

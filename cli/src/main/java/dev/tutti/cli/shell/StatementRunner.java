@@ -51,7 +51,7 @@ final class StatementRunner {
                                     import or export CSV; the options are %s
               EXIT                  leave the shell""".formatted(CopyStatement.USAGE, String.join(", ", CopyStatement.OPTION_NAMES));
 
-    private final CqlSession session;
+    private final ShellSession shell;
     private final PrintWriter output;
     private final PrintWriter errorOutput;
     private final BooleanSupplier nextPageConfirmation;
@@ -59,8 +59,8 @@ final class StatementRunner {
 
     /** {@code nextPageConfirmation} is asked between the pages of a result whether to continue. */
     StatementRunner(
-            CqlSession session, PrintWriter output, PrintWriter errorOutput, BooleanSupplier nextPageConfirmation) {
-        this.session = session;
+            ShellSession shell, PrintWriter output, PrintWriter errorOutput, BooleanSupplier nextPageConfirmation) {
+        this.shell = shell;
         this.output = output;
         this.errorOutput = errorOutput;
         this.nextPageConfirmation = nextPageConfirmation;
@@ -82,7 +82,7 @@ final class StatementRunner {
                     }
                     output.println("Consistency level is " + consistency.name() + ".");
                 }
-                case "COPY" -> runCopy(CopyStatement.parse(statement, session));
+                case "COPY" -> runCopy(CopyStatement.parse(statement, shell.getSession()));
                 default -> runQuery(statement);
             }
             // The next statement may delete what this one printed.
@@ -114,6 +114,7 @@ final class StatementRunner {
     }
 
     private void runCopy(CopyStatement copy) throws IOException {
+        CqlSession session = shell.getSession();
         SchemaCheck.checkColumnsAreKnown(session, consistency, copy);
         if (copy.isImport()) {
             long rowCount = new CsvImporter(session, consistency, copy).importRows();
@@ -129,10 +130,12 @@ final class StatementRunner {
 
     private void runQuery(String query) {
         boolean isDescription = DESCRIPTION.matcher(query).lookingAt();
-        ResultSet result = session.execute(SimpleStatement.newInstance(query)
-                .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
-                .setConsistencyLevel(consistency)
-                .setPageSize(PAGE_ROW_COUNT));
+        ResultSet result = shell.getSession()
+                .execute(SimpleStatement.newInstance(query)
+                        .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
+                        .setConsistencyLevel(consistency)
+                        .setPageSize(PAGE_ROW_COUNT));
+        shell.handleSuccess(query);
         result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
         if (isDescription && result.getColumnDefinitions().contains("create_statement")) {
             result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));

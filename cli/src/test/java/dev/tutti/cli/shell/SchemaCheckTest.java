@@ -18,6 +18,7 @@ import com.datastax.oss.driver.internal.core.metadata.schema.DefaultTableMetadat
 import com.datastax.oss.protocol.internal.ProtocolConstants;
 import com.datastax.oss.protocol.internal.response.result.ColumnSpec;
 import com.datastax.oss.protocol.internal.response.result.RawType;
+import dev.tutti.cli.support.Login;
 import java.io.PrintWriter;
 import java.io.Writer;
 import java.lang.reflect.Proxy;
@@ -35,7 +36,8 @@ class SchemaCheckTest {
     @ValueSource(strings = {"COPY test.t TO '%s'", "COPY test.t FROM '%s' WITH HEADER = false"})
     void refusesCopyIfSchemaOfConnectedNodeLacksColumn(String template, @TempDir Path directory) {
         var output = new PrintWriter(Writer.nullWriter());
-        var runner = new StatementRunner(createStaleSession(), output, output, () -> true);
+        var runner = new StatementRunner(
+                new ShellSession(Login.NONE, _ -> createStaleSession()), output, output, () -> true);
 
         assertThatThrownBy(() -> runner.runStatement(template.formatted(directory.resolve("t.csv"))))
                 .hasMessageContaining("lacks the column note");

@@ -7,7 +7,6 @@ import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.Authenticator;
-import dev.tutti.cql.Authenticator.LoginResult;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
@@ -75,7 +74,7 @@ public final class RoleStatements {
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
         return request -> {
             checkSuperuser(request, "create roles");
-            request.continueAfter(hashPassword(options, name, null), hash -> {
+            request.continueAfter(hashPassword(options, null), hash -> {
                 checkSuperuser(request, "create roles");
                 String stored = options.applyTo(Credentials.NONE, hash).encode();
                 var change = new RoleChange.CreateRole(name, stored, Boolean.TRUE.equals(options.isSuperuser()));
@@ -107,25 +106,23 @@ public final class RoleStatements {
         return request -> {
             checkMayAlter(request, name, options);
             Role role = request.getPlannedMetadata().getRole(name);
-            request.continueAfter(
-                    hashPassword(options, name, Credentials.of(role).passwordHash()), hash -> {
-                        // The client's role may have been dropped, replaced or demoted during the hashing.
-                        checkMayAlter(request, name, options);
-                        if (name.equals(request.getSession().getRoleName())) {
-                            hash.ifPresent(request.getSession()::acceptPasswordHash);
-                        }
-                        Credentials current = Credentials.of(
-                                request.getShard().getCluster().getMetadata().getRole(name));
-                        boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
-                        String stored = keepsCredentials
-                                ? null
-                                : options.applyTo(current, hash).encode();
-                        String expected = keepsCredentials ? null : current.encode();
-                        propose(
-                                request,
-                                new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected),
-                                ignoredReason);
-                    });
+            request.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
+                // The client's role may have been dropped, replaced or demoted during the hashing.
+                checkMayAlter(request, name, options);
+                if (name.equals(request.getSession().getRoleName())) {
+                    hash.ifPresent(request.getSession()::acceptPasswordHash);
+                }
+                Credentials current = Credentials.of(
+                        request.getShard().getCluster().getMetadata().getRole(name));
+                boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
+                String stored =
+                        keepsCredentials ? null : options.applyTo(current, hash).encode();
+                String expected = keepsCredentials ? null : current.encode();
+                propose(
+                        request,
+                        new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected),
+                        ignoredReason);
+            });
         };
     }
 
@@ -180,19 +177,13 @@ public final class RoleStatements {
                 .sorted(Comparator.comparing(Role::name));
     }
 
-    /** Returns currentHash if it is that of the new password, since another hash would end the role's connections. */
-    private CompletableFuture<Optional<String>> hashPassword(
-            Options options, String name, @Nullable String currentHash) {
+    private CompletableFuture<Optional<String>> hashPassword(Options options, @Nullable String currentHash) {
         String password = options.password();
         if (password == null) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        CompletableFuture<LoginResult> check = currentHash == null
-                ? CompletableFuture.completedFuture(LoginResult.REJECTED)
-                : authenticator.checkPassword(name, password, currentHash, "");
-        return check.thenCompose(result -> currentHash != null && result == LoginResult.ACCEPTED
-                        ? CompletableFuture.completedFuture(currentHash)
-                        : authenticator.hashPassword(password))
+        return authenticator
+                .hashPassword(password, currentHash)
                 .thenApply(Optional::of)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new CqlException(
                         ErrorCode.OVERLOADED,

@@ -6,6 +6,7 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowSlice;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,12 +40,24 @@ final class RowDigest {
                 if (boundary == null || (row.compareKey(boundary) < 0) == command.isReversed()) {
                     hash += computeRowHash(command, row, atom);
                 }
-            } else if (row.keyKind() != RowKeys.STATIC && atom.reset(row).next()) {
+            } else if (row.keyKind() != RowKeys.STATIC
+                    && deletesBeyondBoundary(command, row)
+                    && atom.reset(row).next()) {
                 lastDeletionStamp = Math.max(lastDeletionStamp, atom.stamp());
             }
         }
         firstDeletionStamp = isEmpty ? lastDeletionStamp : firstDeletionStamp;
         isEmpty = false;
+    }
+
+    private boolean deletesBeyondBoundary(ReadCommand command, RowCursor tombstone) {
+        return boundary == null
+                || tombstone.keyKind() != RowKeys.RANGE_TOMBSTONE
+                || RowKeys.overlapsRangeTombstone(
+                        tombstone,
+                        command.isReversed()
+                                ? new RowSlice(RowSlice.ALL.start(), boundary)
+                                : new RowSlice(boundary, RowSlice.ALL.end()));
     }
 
     /** Recent tombstones count, since they reveal a row that came and went. Repair omits older ones at any time. */

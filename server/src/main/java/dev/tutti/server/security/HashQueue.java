@@ -48,7 +48,7 @@ final class HashQueue {
     private long nextSequence;
 
     /**
-     * @param address empty for a client that has logged in, whose mismatches are not counted
+     * @param address empty for a client that has logged in
      * @param computation returns null for a mismatch
      */
     <T> CompletableFuture<T> submitHashing(String address, Supplier<@Nullable T> computation) {
@@ -77,7 +77,7 @@ final class HashQueue {
     private <T> void runTask(Task<T> task) {
         try {
             T value = task.computation().get();
-            if (value != null || task.address().isEmpty()) {
+            if (value != null) {
                 var _ = addRank(task.address(), -1);
             }
             task.result().complete(value);

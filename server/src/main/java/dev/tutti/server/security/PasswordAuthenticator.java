@@ -108,9 +108,12 @@ public final class PasswordAuthenticator implements Authenticator {
     }
 
     @Override
-    public CompletableFuture<String> hashPassword(String password) {
+    public CompletableFuture<String> hashPassword(String password, @Nullable String currentHash) {
         return roleHashes.submitHashing(
-                "", () -> PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
+                "",
+                () -> currentHash != null && PasswordHash.matches(password, currentHash)
+                        ? currentHash
+                        : PasswordHash.createHash(password, PasswordHash.CHOSEN_PASSWORD_ITERATIONS));
     }
 
     private static boolean checkWithPenalty(String password, String hash) {

@@ -71,7 +71,9 @@ class CredentialsTest {
     @Test
     void checksPasswordsOfRolesAndOfTheAdministrator() {
         var authenticator = new PasswordAuthenticator(node.directory());
-        String hash = authenticator.hashPassword("secret").join();
+        String hash = authenticator.hashPassword("secret", null).join();
+        assertThat(authenticator.hashPassword("secret", hash).join()).isEqualTo(hash);
+        assertThat(authenticator.hashPassword("other", hash).join()).isNotEqualTo(hash);
 
         assertThat(authenticator
                         .checkPassword("app", "secret", hash, SECOND_ADDRESS)

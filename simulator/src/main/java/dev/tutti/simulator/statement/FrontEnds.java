@@ -82,7 +82,7 @@ public final class FrontEnds {
         }
 
         @Override
-        public CompletableFuture<String> hashPassword(String password) {
+        public CompletableFuture<String> hashPassword(String password, @Nullable String currentHash) {
             return CompletableFuture.completedFuture(password);
         }
     }
