@@ -320,6 +320,40 @@ class DamageTest {
         assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
     }
 
+    /** The first outage hides a data block, and the second one the index of its segment. */
+    @Test
+    void recoversBlocksTogetherWithTheirSegmentIndex() throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failReads(file, 10, Integer.MAX_VALUE);
+        readAllAndAcknowledgeDamage();
+        fixture.disk.failReads(file, 0, 0);
+        fixture.restartAfterPowerLoss();
+        fixture.disk.failAllReads(file);
+        readAllAndAcknowledgeDamage();
+        fixture.disk.failReads(file, 0, 0);
+
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+
+        assertThat(fixture.scanAll()).hasSameSizeAs(MUTATIONS);
+    }
+
+    @Test
+    void recoversIntactBlocksBesideUnreportedCorruptOne() throws StorageException {
+        fixture.writeFile(MUTATIONS);
+        Path file = fixture.listFiles("data-").getFirst();
+        fixture.disk.failAllReads(file);
+        readAllAndAcknowledgeDamage();
+        fixture.disk.failReads(file, 0, 0);
+        fixture.disk.flipBit(file, 10);
+
+        fixture.await(fixture.engine.recoverDamagedBlocks());
+        readAllAndAcknowledgeDamage();
+
+        // A block of these settings has about 11 rows.
+        assertThat(fixture.scanAll()).hasSizeBetween(MUTATIONS.size() - 15, MUTATIONS.size() - 1);
+    }
+
     @Test
     void readsSecondCopyOfCorruptManifest() throws StorageException {
         fixture.writeFile(MUTATIONS);

@@ -145,8 +145,7 @@ public final class DamageTracker {
 
     private static List<DamagedBlock> findIntactBlocks(LiveFile source) {
         return source.getDamagedBlocks().stream()
-                .filter(block -> block.isRecoverable()
-                        && BlockVerifier.isIntact(source.file(), block, source.getDamagedBlocks()))
+                .filter(block -> block.isRecoverable() && BlockVerifier.isIntact(source.file(), block))
                 .toList();
     }
 

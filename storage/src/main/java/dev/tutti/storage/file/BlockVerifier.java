@@ -33,23 +33,30 @@ public final class BlockVerifier {
         }
     }
 
-    /** Returns whether block, which is one of knownDamage, is intact after all. Blocks. */
-    public static boolean isIntact(SortedFile file, DamagedBlock block, List<DamagedBlock> knownDamage) {
+    /** Returns whether block, a data block or a segment's index, is intact, whatever the other data blocks are. Blocks. */
+    public static boolean isIntact(SortedFile file, DamagedBlock block) {
         BlockIndex root = file.getRoot();
         // A segment's index follows its blocks.
-        long indexOffset = IntStream.range(0, root.getEntryCount())
-                .mapToLong(root::getBlockOffset)
-                .filter(offset -> offset >= block.offset())
-                .findFirst()
-                .orElseThrow();
-        List<DamagedBlock> others =
-                knownDamage.stream().filter(other -> !other.equals(block)).toList();
+        int segment = findEntry(root, block.offset());
         try {
-            verifySpan(file, indexOffset, indexOffset + 1, others);
-            return others.stream().noneMatch(other -> other.offset() == indexOffset);
+            BlockIndex index = file.readSegmentIndex(segment);
+            if (root.getBlockOffset(segment) != block.offset()) {
+                int length = index.getBlockLength(findEntry(index, block.offset()));
+                BlockCodec.verify(
+                        file.readBytes(block.offset(), length), 0, length, file.getChecksumSeed(), block.offset());
+            }
+            return true;
         } catch (IOException | MalformedDataException _) {
             return false;
         }
+    }
+
+    /** Returns the first entry whose block starts at or after offset. */
+    private static int findEntry(BlockIndex index, long offset) {
+        return IntStream.range(0, index.getEntryCount())
+                .filter(entry -> index.getBlockOffset(entry) >= offset)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static void verifySegment(SortedFile file, int segment, List<DamagedBlock> knownDamage) throws IOException {
