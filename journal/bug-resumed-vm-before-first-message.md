@@ -14,7 +14,7 @@ a value that had expired during the pause. The read did so at QUORUM too, which 
   A read of one partition without a TTL does not depend on the time, and does not wait.
 
 **Cost.** Eight bytes and one reading of the clocks per response. Scans, reads with a TTL, and writes with one copy take one more round trip at ONE; a write with more copies ends with
-the first remote acknowledgement, if that is sooner. At the start of a partition such requests wait once per shard, for up to half of `requests.timeout`.
+the first remote acknowledgement, if that is sooner. On one machine the median of such a read was 304 µs, against 152 µs without a TTL. At the start of a partition such requests wait once per shard, for up to half of `requests.timeout`.
 
 **What no fix can cover.** A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off, which must serve ONE. [The guarantees](../docs/guarantees.md#the-fault-model) state this as an assumption.
 

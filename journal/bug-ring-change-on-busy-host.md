@@ -10,7 +10,7 @@
 | With fixes 1 and 2, and [one timeout per request](bug-timeout-per-attempt.md) | 0 | 123 |
 | With all four | 0 | 79 |
 
-All errors came in the first seconds of the move, in ranges whose quorum needed a joiner.
+With all four, it had 3 timeouts on four processors beside two busy loops, and passed on two processors with its usual warm-up. All errors came in the first seconds of the move, in ranges whose quorum needed a joiner.
 
 **Causes and fixes.**
 
