@@ -8,6 +8,9 @@
 
 **Fix.** Empty seeds answer with their wall time, and the founding time is the latest that most seeds have reached.
 
+**Cost.** Of two seeds, the earlier clock counts, since a cluster clock that is behind refuses and purges nothing. If that clock is wrong, purging starts an hour after
+its correction, as after a long stop of all nodes (`servesAndCatchesUpWithinTheHourIfOneOfTwoSeedsWasBehind`).
+
 **What remains.** A sole seed has no clock to compare with.
 
 **Test.** `SharedClockFaultTest.takesNoClusterTimeFromWrongClockOfFounder`.

@@ -124,6 +124,23 @@ class SharedClockFaultTest {
     }
 
     @Test
+    void servesAndCatchesUpWithinTheHourIfOneOfTwoSeedsWasBehind() {
+        var scenario = new Scenario(1, Layouts.createFixedLayout(2, 2, 60), cluster -> {
+            List<SimulatedNode> secondSeed = cluster.getNodes().subList(1, 2);
+            setClockError(secondSeed, Duration.ofDays(-365));
+            cluster.addMetadataObserver(_ -> setClockError(secondSeed, Duration.ZERO));
+        });
+        ClusterClock clock = scenario.getNode(0).getDataNode().getCluster().getClock();
+        assertThat(clock.getLagMicros()).isPositive();
+        requireWritesThroughEveryNode(scenario);
+
+        scenario.simulation.runFor(ClusterClock.CONFIRMATION_PERIOD.plus(RECOVERY_LIMIT));
+
+        assertThat(clock.getLagMicros()).isZero();
+        requireWritesThroughEveryNode(scenario);
+    }
+
+    @Test
     void schemaChangesDuringAJumpNeitherHideNorRefuseLaterWrites() {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
