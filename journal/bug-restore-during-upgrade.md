@@ -11,6 +11,9 @@
 snapshot reads it, and a new comment keeps it. Once the cluster uses version 4, `DeletionMigrator` moves it into the metadata. A role
 is created without a login and with a marker as its password, gets its rights, and only then its password, so a repeat can complete it.
 
+A model-run test then lost the suffix by a new comment through a node of b18cc03. An upgraded node that has seen the suffix now puts it back;
+that fails only if all of them restart in between, so the command also warns of it.
+
 **Rejected.** Changes of version 3 can set a floor or a drop only at the present time, which would refuse or hide the replay of writes since the
 snapshot. A component that b18cc03 ignores would give the nodes different metadata at one epoch.
 

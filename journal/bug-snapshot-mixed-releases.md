@@ -13,12 +13,15 @@ restore. Nodes of b18cc03 still save their ranges, and the command adds what the
 |---|---|
 | [Fetch the plan's epoch](bug-snapshot-former-owner.md) | Waits until the node's status has it |
 | [Notice a dropped column](bug-snapshot-dropped-column.md) | Has an upgraded node check the columns after the capture |
-| [Verify the saved files](bug-snapshot-damaged-base.md) | Reads them, deletes unusable ones, and has the part saved again |
+| [Verify the saved files](bug-snapshot-damaged-base.md) | Reads all parts at the end, deletes unusable ones, and has the part saved again |
 | [Leave out other keyspaces](bug-snapshot-holds-other-keyspaces.md) | Rewrites those files in the snapshot's directory |
 
 On four processes with one and three copies and a damaged base, snapshots with and without `--keyspace` restored exactly with one, three and four nodes upgraded.
 
-**Cost.** The command reads the old nodes' parts itself, one at a time. Until a `--keyspace` snapshot is complete, its directory can hold rows of other
+At first only the old nodes' parts were read, each after its copy. A model-run test showed that a slow old node could then rename its
+damaged copy over a shared file that another part had verified.
+
+**Cost.** The command reads all parts itself, one at a time. Until a `--keyspace` snapshot is complete, its directory can hold rows of other
 keyspaces. The command of b18cc03 still cannot use upgraded nodes.
 
 **Test.** `MixedReleaseSnapshotTest`.

@@ -6,9 +6,9 @@
 
 **Cause.** `--keyspace` selected the tables of the manifest, but not its roles.
 
-**Fix.** With `--keyspace`, the manifest has roles only on `--roles`. `restore --roles` refuses such a snapshot without roles, instead of
-creating none. Keeping the roles with a right on the keyspace was rejected: their hashes also open other keyspaces.
+**Fix.** With `--keyspace`, the manifest has only the roles with a right on a selected keyspace, and all on `--roles`. `restore --roles` lists
+what such a snapshot has. Saving no role was tried first, but a restored application then could not log in.
 
-**Cost.** A backup job that relied on those roles must add the option.
+**Cost.** A backup job that relied on other roles, such as superusers, must add the option. A saved role's hash also opens its other keyspaces.
 
 **Test.** `SnapshotTest.savesOnlyTheRequestedKeyspaceAlsoWhenContinued`.

@@ -106,6 +106,33 @@ class MixedReleaseSnapshotTest {
     }
 
     @Test
+    void replacesVerifiedFileOfAnotherNodeThatSlowOldNodeHasOverwritten() {
+        var isDamaged = new AtomicBoolean();
+        var oldNames = new ArrayList<String>();
+        responseHook = (path, response) -> {
+            response.findValues("fileNames").forEach(names -> names.forEach(name -> oldNames.add(name.asText())));
+            if (path.equals(AdminEndpoint.COPY_SNAPSHOT.path()) && !isDamaged.getAndSet(true)) {
+                TestCluster.awaitCondition("node 2 has verified its parts").until(this::hasSavedAllParts);
+                Stream.of(directory.resolve("files").toFile().listFiles())
+                        .filter(file -> !oldNames.contains(file.getName()))
+                        .forEach(file -> SnapshotTest.flipMiddleByte(file.toPath()));
+            }
+        };
+
+        runCommand("snapshot").assertSuccess("unusable", "Saved");
+
+        runCommand("restore", "--keyspace=test", "--rename=test=replaced").assertSuccess(ROW_COUNT + " rows");
+    }
+
+    private boolean hasSavedAllParts() throws IOException {
+        return AdminJson.decode(Files.readAllBytes(directory.resolve("incomplete.json")), ObjectNode.class)
+                .get("parts")
+                .valueStream()
+                .allMatch(part -> Files.exists(
+                        directory.resolve("parts").resolve(part.get("name").asText())));
+    }
+
+    @Test
     void usesNoOldNodeThatLacksTheEpochOfThePlan() {
         responseHook = (path, response) -> {
             if (path.equals(AdminEndpoint.STATUS.path())) {

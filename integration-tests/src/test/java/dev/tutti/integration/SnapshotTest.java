@@ -110,6 +110,9 @@ class SnapshotTest {
                     CREATE KEYSPACE test WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE KEYSPACE billing WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE ROLE accountant WITH PASSWORD = 'correct horse' AND LOGIN = true;
+                    CREATE ROLE player;
+                    GRANT SELECT ON KEYSPACE test TO player;
+                    GRANT SELECT ON KEYSPACE billing TO accountant;
                     CREATE TABLE test.pairs (key int PRIMARY KEY, value text);
                     CREATE TABLE billing.cards (id int PRIMARY KEY, number text);
                     INSERT INTO test.pairs (key, value) VALUES (1, 'first');
@@ -130,14 +133,16 @@ class SnapshotTest {
             for (Path file : listFiles(snapshot)) {
                 assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(secret);
             }
-            assertThat(snapshot.resolve("manifest.json")).content().doesNotContain("accountant");
+            assertThat(snapshot.resolve("manifest.json"))
+                    .content()
+                    .contains("player")
+                    .doesNotContain("accountant");
             Path withRoles = directory.resolve("roles");
             cluster.runCommand(1, "snapshot", "--directory=" + withRoles, "--keyspace=test", "--roles")
                     .assertSuccess();
             assertThat(withRoles.resolve("manifest.json")).content().contains("accountant");
 
             cluster.runCql("DROP KEYSPACE test").assertSuccess();
-            cluster.runCommand(1, "restore", location, "--roles").assertFailure("has no roles");
             Path damagedFile = listFiles(snapshot).stream()
                     .max(Comparator.comparingLong(file -> file.toFile().length()))
                     .orElseThrow();

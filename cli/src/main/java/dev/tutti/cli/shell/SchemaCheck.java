@@ -1,12 +1,15 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.cql.ColumnDefinition;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.servererrors.UnauthorizedException;
 import dev.tutti.cli.support.CommandException;
+import java.util.ArrayList;
 
 /**
  * Confirms the columns of a COPY that takes them from the driver's schema. That is the schema of one node, which may be
@@ -34,12 +37,22 @@ final class SchemaCheck {
                             e)
                     : e;
         }
+        var names = new ArrayList<CqlIdentifier>();
         for (ColumnDefinition column : result.getColumnDefinitions()) {
+            names.add(column.getName());
             if (copy.table().getColumn(column.getName()).isEmpty()) {
                 throw new CommandException("the schema of the connected node is outdated: it lacks the column "
                         + CopyStatement.formatName(column.getName())
                         + ". Nothing was written. Try again, or use another --host");
             }
+        }
+        // A table that was created again can have the same names in other roles, and so in another order.
+        if (!copy.hasHeader()
+                && !names.equals(ColumnOrder.STATIC_FIRST.listColumns(copy.table()).stream()
+                        .map(ColumnMetadata::getName)
+                        .toList())) {
+            throw new CommandException("the schema of the connected node is outdated: the table has the columns "
+                    + names + ". Nothing was written. Try again, or use another --host");
         }
     }
 }

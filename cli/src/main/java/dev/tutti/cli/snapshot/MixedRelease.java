@@ -32,6 +32,7 @@ final class MixedRelease {
     private final SnapshotDirectory directory;
     private final SavedParts savedParts;
     private final Set<String> unusableFileNames = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasOldCopier;
 
     MixedRelease(NodeClients nodes, SnapshotDirectory directory) {
         this.nodes = nodes;
@@ -54,15 +55,16 @@ final class MixedRelease {
     /** Sends one copy request. A response without a position is from a node that verifies nothing. */
     CopyProgress copyStep(String address, CopyRequest request) {
         ObjectNode response = nodes.call(address, COPY_ON_ANY_RELEASE, request, SnapshotRun.CALL_TIMEOUT);
-        boolean isVerified = response.has("position");
-        if (!isVerified) {
+        if (!response.has("position")) {
+            hasOldCopier = true;
             response.putPOJO("position", request.position());
         }
-        CopyProgress progress = AdminJson.decode(AdminJson.encode(response), CopyProgress.class);
-        if (progress.isComplete() && !isVerified) {
-            verifyPart(request.partName());
-        }
-        return progress;
+        return AdminJson.decode(AdminJson.encode(response), CopyProgress.class);
+    }
+
+    /** Returns whether a node of b18cc03 has copied. It may have replaced a file that another part had verified. */
+    boolean hasOldCopier() {
+        return hasOldCopier;
     }
 
     /** Returns whether a file failed its verification, so that the base snapshot's copy must not be linked again. */
@@ -85,7 +87,7 @@ final class MixedRelease {
     }
 
     /** Deletes what is unusable, because a node of b18cc03 copies only files that are absent. */
-    private synchronized void verifyPart(String partName) {
+    synchronized void verifyPart(String partName) {
         try {
             List<String> names = savedParts.findUnusableFiles(partName);
             unusableFileNames.addAll(names);

@@ -134,11 +134,12 @@ public final class RestoreCommand extends TransferCommand {
             throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
                     + manifest.listMissingRanges().getFirst().keyspace());
         }
-        if (restoresRoles
-                && !manifest.keyspaceNames().isEmpty()
-                && manifest.source().catalog().roles().isEmpty()) {
-            throw new CommandException(directory + " was taken with --keyspace and has no roles; omit --roles."
-                    + " To save roles, give --roles to tutti snapshot");
+        if (restoresRoles && !manifest.keyspaceNames().isEmpty()) {
+            getErrorOutput()
+                    .println("The snapshot was taken with --keyspace, and has only the roles "
+                            + manifest.source().catalog().roles().stream()
+                                    .map(Role::name)
+                                    .toList() + ".");
         }
         return new Snapshot(
                 manifest.id(),

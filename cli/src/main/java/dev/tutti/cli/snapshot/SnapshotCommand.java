@@ -4,6 +4,7 @@ import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
@@ -35,7 +36,9 @@ public final class SnapshotCommand extends TransferCommand {
     @Nullable
     Path base;
 
-    @Option(names = "--roles", description = "With --keyspace, also save all roles, with their password hashes.")
+    @Option(
+            names = "--roles",
+            description = "With --keyspace, save all roles, and not only those with a right on such a keyspace.")
     boolean savesRoles;
 
     @Override
@@ -79,11 +82,17 @@ public final class SnapshotCommand extends TransferCommand {
 
     private Catalog selectCatalog(Source source) {
         Catalog selected = selectKeyspaces(source.catalog());
-        return includesRoles() ? selected : new Catalog(selected.tables(), selected.keyspaces(), List.of());
+        return new Catalog(selected.tables(), selected.keyspaces(), selectRoles(source, savesRoles));
     }
 
-    private boolean includesRoles() {
-        return savesRoles || keyspaceNames.isEmpty();
+    private List<Role> selectRoles(Source source, boolean selectsAll) {
+        return source.catalog().roles().stream()
+                .filter(role -> selectsAll
+                        || keyspaceNames.isEmpty()
+                        || role.grants().stream()
+                                .anyMatch(
+                                        grant -> grant.keyspace() != null && keyspaceNames.contains(grant.keyspace())))
+                .toList();
     }
 
     private Optional<BaseSnapshot> findBase(SnapshotDirectory target, Source source) throws IOException {
@@ -122,12 +131,11 @@ public final class SnapshotCommand extends TransferCommand {
                     + (savedNames.isEmpty() ? "without --keyspace" : "with --keyspace=" + String.join(",", savedNames))
                     + "; repeat that command, or start again in a new directory");
         }
-        boolean hasRoles = !manifest.source().catalog().roles().isEmpty();
-        if (!savedNames.isEmpty()
-                && hasRoles != savesRoles
-                && (hasRoles || !source.catalog().roles().isEmpty())) {
+        List<Role> savedRoles = manifest.source().catalog().roles();
+        if (!savedRoles.equals(selectRoles(source, savesRoles))
+                && savedRoles.equals(selectRoles(source, !savesRoles))) {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot that was started "
-                    + (hasRoles ? "with" : "without")
+                    + (savesRoles ? "without" : "with")
                     + " --roles; repeat that command, or start again in a new directory");
         }
         output.printf("Continuing the snapshot of %s.%n", manifest.startTime());

@@ -98,6 +98,12 @@ final class SnapshotRun {
                     .build()) {
                 recordParts(callAll(manifest.parts(), Part::address, part -> copyPart(part, progress)));
             }
+            if (mixedRelease.hasOldCopier() && manifest.listMissingRanges().isEmpty()) {
+                recordParts(callAll(manifest.parts(), Part::address, part -> {
+                    mixedRelease.verifyPart(part.name());
+                    return List.of(part);
+                }));
+            }
         } while (!manifest.listMissingRanges().isEmpty());
         recordLatestSchema();
         deleteUnusedFiles();

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,18 +39,33 @@ class SchemaCheckTest {
     void refusesCopyIfSchemaOfConnectedNodeLacksColumn(String template, @TempDir Path directory) {
         var output = new PrintWriter(Writer.nullWriter());
         var runner = new StatementRunner(
-                new ShellSession(Login.NONE, _ -> createStaleSession()), output, output, () -> true);
+                new ShellSession(Login.NONE, _ -> createStaleSession("id", "title", "note")),
+                output,
+                output,
+                () -> true);
 
         assertThatThrownBy(() -> runner.runStatement(template.formatted(directory.resolve("t.csv"))))
                 .hasMessageContaining("lacks the column note");
     }
 
-    /** Its schema has only the column id, and its results also have note. */
-    private static CqlSession createStaleSession() {
+    @Test
+    void refusesImportWithoutHeaderIfTableWasCreatedAgainWithAnotherKey() {
+        var output = new PrintWriter(Writer.nullWriter());
+        var runner = new StatementRunner(
+                new ShellSession(Login.NONE, _ -> createStaleSession("title", "id")), output, output, () -> true);
+
+        assertThatThrownBy(() -> runner.runStatement("COPY test.t FROM 't.csv' WITH HEADER = false"))
+                .hasMessageContaining("has the columns [title, id]");
+    }
+
+    /** Its schema has the key id and the column title. */
+    private static CqlSession createStaleSession(String... resultColumnNames) {
         var keyspaceName = CqlIdentifier.fromInternal("test");
         var tableName = CqlIdentifier.fromInternal("t");
         ColumnMetadata key = new DefaultColumnMetadata(
                 keyspaceName, tableName, CqlIdentifier.fromInternal("id"), DataTypes.INT, false);
+        ColumnMetadata title = new DefaultColumnMetadata(
+                keyspaceName, tableName, CqlIdentifier.fromInternal("title"), DataTypes.INT, false);
         var table = new DefaultTableMetadata(
                 keyspaceName,
                 tableName,
@@ -57,12 +74,13 @@ class SchemaCheckTest {
                 false,
                 List.of(key),
                 Map.of(),
-                Map.of(key.getName(), key),
+                Map.of(key.getName(), key, title.getName(), title),
                 Map.of(),
                 Map.of());
         var keyspace = createStub(KeyspaceMetadata.class, Map.of("getTable", Optional.of(table)));
         var schema = createStub(Metadata.class, Map.of("getKeyspace", Optional.of(keyspace)));
-        var columns = DefaultColumnDefinitions.valueOf(List.of(createColumn("id"), createColumn("note")));
+        var columns = DefaultColumnDefinitions.valueOf(
+                Stream.of(resultColumnNames).map(SchemaCheckTest::createColumn).toList());
         var result = createStub(ResultSet.class, Map.of("getColumnDefinitions", columns));
         return createStub(CqlSession.class, Map.of("refreshSchema", schema, "execute", result));
     }

@@ -264,8 +264,9 @@ final class SchemaEditor {
         inheritance.columnDrops().stream()
                 .filter(drop -> table.findDrop(drop.name()).isEmpty())
                 .forEach(drops::add);
-        // A floor in the future, from clocks that were ahead, would refuse every write.
-        long floorMicros = Math.min(inheritance.timestampFloorMicros(), draft.confirmedMicros);
+        // A floor in the future, from clocks that were ahead, would refuse every write. The cluster clock is no
+        // bound, since it lags after a stop of all nodes.
+        long floorMicros = Math.min(inheritance.timestampFloorMicros(), draft.wallMicros);
         GracePolicy policy = table.gracePolicy();
         putTable(
                 table,

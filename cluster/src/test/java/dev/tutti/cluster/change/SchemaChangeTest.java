@@ -53,6 +53,16 @@ class SchemaChangeTest {
     }
 
     @Test
+    void inheritsTimestampFloorAboveALaggingClusterClock() {
+        var change = new SchemaChange.InheritDeletions("music", "likes", 500, List.of());
+        var entry = new LogEntry(0, base.getEpoch() + 1, 1_000, List.of(), List.of(change), 100);
+
+        TableMetadata table = MetadataEditor.apply(base, entry).getTable("music", "likes");
+
+        assertThat(table.gracePolicy().timestampFloorMicros()).isEqualTo(500);
+    }
+
+    @Test
     void createsRoleWithAllOfItsRightsOrNotAtAll() {
         var creation = new RoleChange.CreateRole("service", null, false);
         var grants = List.of(new Role.Grant("music", Role.Right.READ));

@@ -190,7 +190,7 @@ final class RestorePlan {
             warnings.add(
                     "Until the cluster uses protocol version " + EXACT_RESTORE_VERSION
                             + ", the tables' comments say which old"
-                            + " timestamps they refuse, and only upgraded nodes refuse them. Replay no old writes through other nodes");
+                            + " timestamps they refuse, and only upgraded nodes refuse them. Replay no old writes, and change no comment, through other nodes");
         }
         for (Role role : catalog.roles()) {
             var target = metadata.getRole(role.name());

@@ -52,6 +52,9 @@ class RestoreDuringUpgradeTest {
                 .usingRecursiveComparison()
                 .comparingOnlyFields("options", "columnDrops", "timestampFloorMicros")
                 .isEqualTo(source);
+        // A node of b18cc03 replaces the whole comment.
+        scenario.cluster.apply(new SchemaChange.AlterTableOptions(
+                KEYSPACE, FIRST_RESTORED_TABLE, null, null, source.options().comment()));
         scenario.simulation.runFor(Duration.ofSeconds(4));
         assertThat(DeferredDeletions.parseComment(getRestoredTable().options().comment()))
                 .isEqualTo(new DeferredDeletions(source.timestampFloorMicros(), source.columnDrops()));
