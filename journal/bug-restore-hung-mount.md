@@ -10,6 +10,10 @@ the mount answered again. Repeated snapshots and restores add up to the same, si
 **Fix.** Those reads have a pool of their own, `WorkClass.BACKUP`. A snapshot's copy already held only one background thread per shard; in the same test, and with
 `ulimit -n 320` and 61 files, it disturbed nothing.
 
-**Cost.** Up to 32 more threads per shard during a restore. The restore itself still waits up to 30 minutes per attempt for such a mount.
+A second model-run test found that a read which hangs in the middle of a file also kept the memory that repair receives into, so a replica with large
+rows did not catch up. Such a read now fails its request after 30 s, with those that wait for memory behind it, and the command turns to another node.
 
-**Test.** `SnapshotTest.nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles`.
+**Cost.** Up to 32 more threads per shard during a restore. The buffers of an abandoned read are outside the memory budget until it ends. A request that
+hangs while opening its files holds no reservation, and the command waits up to 30 minutes for it.
+
+**Test.** `SnapshotTest.nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles`, `RestoreTest.releasesTheMemoryOfRepairWhileAReadHangs`.

@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,13 @@ final class PartImport {
     /** A batch is also in its messages to the replicas. */
     private static final int BATCH_COPY_COUNT = 2;
 
+    /** Ends a request whose mount hangs, because repair shares the memory that it has reserved. */
+    private static final int READ_TIMEOUT_SECONDS = 30;
+
     private final EventLoop loop;
     private final RowRestorer restorer;
     private final PartitionScanner scanner;
+    private final AtomicInteger timeoutCount;
     private final long nowSeconds;
     private final long startNanos;
     private final RowListWriter convertedRows = new RowListWriter();
@@ -52,7 +57,8 @@ final class PartImport {
     private byte @Nullable [] lastKey;
     private long rowCount;
 
-    private PartImport(EventLoop loop, RowRestorer restorer, PartitionScanner scanner) {
+    private PartImport(EventLoop loop, RowRestorer restorer, PartitionScanner scanner, AtomicInteger timeoutCount) {
+        this.timeoutCount = timeoutCount;
         this.loop = loop;
         this.restorer = restorer;
         this.scanner = scanner;
@@ -60,8 +66,14 @@ final class PartImport {
         startNanos = loop.getClock().getMonotonicNanos();
     }
 
+    /** @param timeoutCount of the node's reads. One timeout also ends the requests that wait for memory meanwhile */
     static CompletableFuture<ImportProgress> run(
-            EventLoop loop, FileSystem fileSystem, RowRestorer restorer, PartImportRequest request) {
+            EventLoop loop,
+            FileSystem fileSystem,
+            RowRestorer restorer,
+            PartImportRequest request,
+            AtomicInteger timeoutCount) {
+        int initialTimeoutCount = timeoutCount.get();
         return loop.submitBlocking(WorkClass.BACKUP, () -> openPart(fileSystem, request))
                 .thenCompose(reader -> {
                     int tableId = request.target().table().id();
@@ -75,13 +87,16 @@ final class PartImport {
                             .callReserved(
                                     MemoryPool.TRANSFER_TARGET,
                                     scanner.estimateMemoryBytes() + BATCH_COPY_COUNT * RowRestorer.MAX_BATCH_BYTES,
-                                    () -> new PartImport(loop, restorer, scanner).importBatches());
-                    return result.handle((_, _) -> reader)
-                            .thenCompose(_ -> loop.submitBlocking(WorkClass.BACKUP, () -> {
-                                reader.close();
-                                return reader;
-                            }))
-                            .thenCompose(_ -> result);
+                                    () -> timeoutCount.get() == initialTimeoutCount
+                                            ? new PartImport(loop, restorer, scanner, timeoutCount).importBatches()
+                                            : CompletableFuture.<ImportProgress>failedFuture(createTimeoutError()));
+                    // The result does not wait for the close, which blocks if the mount hangs.
+                    return result.whenComplete((_, _) -> {
+                        var _ = loop.submitBlocking(WorkClass.BACKUP, () -> {
+                            reader.close();
+                            return reader;
+                        });
+                    });
                 });
     }
 
@@ -97,10 +112,32 @@ final class PartImport {
     private CompletableFuture<ImportProgress> importBatches() {
         return Futures.repeatWhile(
                         loop,
-                        () -> loop.submitBlocking(WorkClass.BACKUP, this::readBatch)
+                        () -> readBatchWithTimeout()
                                 .thenCompose(restorer::writeBatch)
                                 .thenApply(_ -> !isFinished))
                 .thenApply(_ -> new ImportProgress(rowCount, lastKey));
+    }
+
+    private CompletableFuture<List<Mutation>> readBatchWithTimeout() {
+        var batch = new CompletableFuture<List<Mutation>>();
+        var timeout = loop.schedule(TimeUnit.SECONDS.toNanos(READ_TIMEOUT_SECONDS), () -> {
+            timeoutCount.incrementAndGet();
+            batch.completeExceptionally(createTimeoutError());
+        });
+        var _ = loop.submitBlocking(WorkClass.BACKUP, this::readBatch).whenComplete((mutations, failure) -> {
+            timeout.cancel();
+            if (failure == null) {
+                batch.complete(mutations);
+            } else {
+                batch.completeExceptionally(failure);
+            }
+        });
+        return batch;
+    }
+
+    private static SnapshotException createTimeoutError() {
+        return new SnapshotException("a read of a snapshot's files has not ended within " + READ_TIMEOUT_SECONDS
+                + " s; check this node's mount");
     }
 
     private List<Mutation> readBatch() throws StorageException {

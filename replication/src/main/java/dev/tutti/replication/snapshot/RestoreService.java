@@ -44,6 +44,7 @@ public final class RestoreService {
     private final List<DataService> dataServices;
     private final FileSystem fileSystem;
     private final AtomicInteger importCount = new AtomicInteger();
+    private final AtomicInteger readTimeoutCount = new AtomicInteger();
 
     /** Each of dataServices is confined to the loop with its index. */
     public RestoreService(
@@ -86,7 +87,9 @@ public final class RestoreService {
     }
 
     public CompletableFuture<ImportProgress> importPart(PartImportRequest request) {
-        return callRestorer(request.target(), (loop, restorer) -> PartImport.run(loop, fileSystem, restorer, request));
+        return callRestorer(
+                request.target(),
+                (loop, restorer) -> PartImport.run(loop, fileSystem, restorer, request, readTimeoutCount));
     }
 
     public CompletableFuture<Void> importPage(PageImportRequest request) {

@@ -14,6 +14,7 @@ import dev.tutti.cluster.metadata.TypeMetadata.Field;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -23,6 +24,8 @@ import dev.tutti.replication.snapshot.RestoreMarker;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
@@ -36,9 +39,11 @@ import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.workload.Workload;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -272,6 +277,33 @@ class RestoreTest {
         assertThat(driver.awaitFailure(startRestore(new Catalog(withLiveTable, List.of(), List.of()))))
                 .hasMessageContaining("already exists");
         assertThat(driver.beginRestore().restoredRangeCounts().values()).containsOnly(RestoreProgress.ALL_RANGES);
+    }
+
+    @Test
+    void releasesTheMemoryOfRepairWhileAReadHangs() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        var driver = new SnapshotDriver(scenario, saver);
+        Part part = driver.saveParts().parts().getFirst();
+        var request = new PartImportRequest(
+                driver.beginRestore().targets().getFirst(),
+                SnapshotDriver.DIRECTORY.root().toString(),
+                part.name(),
+                part.ranges().getFirst().rangeBits(),
+                null);
+        var memory = saver.getDataNode().getShard(0).loop().getMemory();
+
+        var result = saver.call(node -> {
+            var progress = node.getRestores().importPart(request);
+            // This follows the submission of the open, and precedes that of the first read.
+            node.getShard(0).loop().execute(() -> saver.getProcess().stallDisk(TimeUnit.MINUTES.toNanos(5)));
+            return progress;
+        });
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(memory.getReservedBytes(MemoryPool.TRANSFER_TARGET)).isPositive();
+        scenario.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(memory.getReservedBytes(MemoryPool.TRANSFER_TARGET)).isZero();
+        assertThat(driver.awaitFailure(result)).hasMessageContaining("check this node's mount");
     }
 
     private void setComment(String table, String comment) {
