@@ -17,6 +17,12 @@ propose the end if it fails to answer; that completes the accepted entry or take
 transfer of the metadata. Its lease now waits for the epoch of the first peer that it reaches. Two such members could confirm each other, so only one may lack a durable copy
 when the change succeeds. Both were shown only in simulation.
 
+**A coordinator that was cut off** while it proposed the intent went on after the network healed, and deleted 50 of 50 writes that followed the client's timeout, as a model-run
+test of the fix found. The change is now refused if a Paxos round or the round over the members has taken 2 s. One deadline for the whole statement would refuse it on a slow cluster for good.
+
+**Competing proposers** starved an intent's owner, whose backoff grew while the winner's was reset, so writes got `Unavailable` without a fault; the same test found it. In an epoch with an intent, every proposer now resets its
+backoff, and those that end no intent wait up to 0.5 s.
+
 **Options that lost.** A fence at the acceptors misses the writes of all other nodes. Annulling an accepted entry is unsafe, since the dead node may have published it.
 A shorter delay before its completion only narrows the window.
 
@@ -24,6 +30,6 @@ A shorter delay before its completion only narrows the window.
 A member that is cut off while it has an intent refuses them until it reconnects, as all do without a metadata majority. A client with a fixed timestamp can drop a name only once in 10 minutes.
 
 **Limits.** Intents need protocol version 4. With `cql.allow_changes_with_silent_nodes`, a member gets 1.5 s to adopt the intent, and one that misses it delays nothing.
-A request that reaches a paused coordinator can still start late, like any write.
+A request that is delayed before its intent can still start late, like any write: the protocol does not tell the node when its client stops waiting.
 
-**Tests.** `InterruptedChangeTest`; all of its cases fail without the fix.
+**Tests.** `InterruptedChangeTest`; `KnownIssuesTest.keepsWriteThatFollowsTimeoutOfDelayedTruncate` for the last limit.

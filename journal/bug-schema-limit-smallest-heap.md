@@ -7,7 +7,7 @@
 **Cause.** `SchemaBudget` used the proposer's heap, and checked only schema changes.
 
 **Fix.** `HeapSurvey` asks the live members for their heaps before a change that a heap of 128 MiB would refuse, so small schemas pay nothing. A departure
-is refused if the state per node would exceed half of the smallest heap; the limit of a quarter would have blocked the removal of one dead node.
+is refused if the state per node would exceed half of the smallest remaining heap (at first the departing node's counted too, as a model-run test found); the limit of a quarter would have blocked the removal of one dead node.
 
 **Options that lost.** A heap size in the metadata costs an epoch whenever a node's heap changes.
 

@@ -2,6 +2,8 @@ package dev.tutti.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,16 +17,33 @@ class SmallestHeapTest {
     @Test
     void refusesKeyspaceThatExceedsHeapShareOfAnotherMember() {
         TestCluster cluster = new TestCluster(1, 3, ClusterSettings.MAX_RANGE_COUNT).startAll();
-        // All simulated members share this JVM's heap.
-        ((ClusterMember) cluster.get(2).getService())
-                .getControlRpc()
-                .register(
-                        new RpcMethod<>("cluster.heapBytes", Query.class, Long.class),
-                        (_, _) -> CompletableFuture.completedFuture(SMALL_HEAP_BYTES));
+        reportSmallHeap(cluster.get(2));
 
         Throwable failure =
                 cluster.waitForFailure(cluster.get(0).getService().propose(TestMetadata.createKeyspace("music", 3)));
 
         assertThat(failure).hasMessageContaining("heapBytes=" + SMALL_HEAP_BYTES);
+    }
+
+    @Test
+    void decommissionsMemberWhoseOwnHeapIsTooSmall() {
+        TestCluster cluster = new TestCluster(1, 4, ClusterSettings.MAX_RANGE_COUNT).startAll();
+        cluster.get(0).propose(TestMetadata.createKeyspace("music", 3));
+        cluster.get(0).propose(TestMetadata.createKeyspace("video", 3));
+        int nodeId = cluster.get(3).getId();
+        reportSmallHeap(cluster.get(3));
+
+        var metadata = cluster.get(0).propose(new RingChange.Decommission(nodeId));
+
+        assertThat(metadata.requireNode(nodeId).state()).isEqualTo(NodeState.LEAVING);
+    }
+
+    private static void reportSmallHeap(TestCluster.Node node) {
+        // All simulated members share this JVM's heap.
+        ((ClusterMember) node.getService())
+                .getControlRpc()
+                .register(
+                        new RpcMethod<>("cluster.heapBytes", Query.class, Long.class),
+                        (_, _) -> CompletableFuture.completedFuture(SMALL_HEAP_BYTES));
     }
 }

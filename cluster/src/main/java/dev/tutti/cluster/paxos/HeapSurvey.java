@@ -5,7 +5,9 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -50,10 +52,15 @@ final class HeapSurvey {
                 .exceptionally(_ -> null);
     }
 
-    long getMinHeapBytes() {
+    /** @param departingIds the members whose departures are being proposed, and whose heaps therefore do not count */
+    long getMinHeapBytes(List<Integer> departingIds) {
         return context.getMetadata().getNodes().stream()
-                .filter(node -> !node.state().isDeparting())
-                .mapToLong(node -> heapBytesByDiskId.getOrDefault(node.diskId(), localHeapBytes))
+                .filter(node -> !node.state().isDeparting() && !departingIds.contains(node.id()))
+                .map(node -> node.id() == context.localNodeId()
+                        ? Long.valueOf(localHeapBytes)
+                        : heapBytesByDiskId.get(node.diskId()))
+                .filter(Objects::nonNull)
+                .mapToLong(Long::longValue)
                 .min()
                 .orElse(localHeapBytes);
     }

@@ -16,6 +16,7 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,9 @@ public final class IntentCoordinator {
 
     /** Exceeds the time in which the acceptors end the intent of a silent owner. */
     private static final double MAX_WAIT_INTERVALS = 3;
+
+    /** The client may have timed out meanwhile, and have made writes that no member has delayed. */
+    private static final String STALL_CAUSE = "a round of messages among the nodes timed out; repeat the statement";
 
     record OwnerRequest(UUID clusterId, long intentId) implements MemberContext.Request {}
 
@@ -91,16 +95,19 @@ public final class IntentCoordinator {
             SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
         long intentId = context.loop().getRandom().nextLong();
         ownedIds.add(intentId);
+        long initialStallCount = proposer.getStalledRoundCount();
         var begin = new IntentChange.BeginIntent(
                 intentId, context.localNodeId(), ChangeScope.of(change).paths());
         return proposer.propose(begin, precondition)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toDefiniteFailure(failure)))
-                .thenCompose(metadata -> waitForMembers(metadata.getEpoch(), requiresAllMembers))
-                .thenCompose(silentAddresses -> {
-                    CompletableFuture<ClusterMetadata> result = silentAddresses.isEmpty()
+                .thenCompose(metadata -> proposer.getStalledRoundCount() == initialStallCount
+                        ? waitForMembers(metadata.getEpoch(), requiresAllMembers)
+                        : CompletableFuture.completedFuture(Optional.of(STALL_CAUSE)))
+                .thenCompose(refusalCause -> {
+                    CompletableFuture<ClusterMetadata> result = refusalCause.isEmpty()
                             ? proposer.enqueueChange(
                                     change, precondition.andThen(latest -> requireIntent(latest, intentId)))
-                            : CompletableFuture.failedFuture(createRefusal(silentAddresses + " stopped answering"));
+                            : CompletableFuture.failedFuture(createRefusal(refusalCause.get()));
                     // Queued in the same task, so it shares the change's entry. The acceptors repeat it if it fails.
                     var _ = proposer.propose(new IntentChange.EndIntent(intentId));
                     return result;
@@ -108,10 +115,18 @@ public final class IntentCoordinator {
                 .whenComplete((_, _) -> ownedIds.remove(intentId));
     }
 
-    private CompletableFuture<List<String>> waitForMembers(long epoch, boolean requiresAllMembers) {
-        return requiresAllMembers
+    /** Completes with the cause of the change's refusal, if there is one. */
+    private CompletableFuture<Optional<String>> waitForMembers(long epoch, boolean requiresAllMembers) {
+        long deadlineNanos = context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS);
+        CompletableFuture<List<String>> inquiry = requiresAllMembers
                 ? adoptions.findSilentMembers(epoch)
                 : broadcaster.waitForMembers(epoch).thenApply(_ -> List.of());
+        return inquiry.thenApply(silentAddresses -> {
+            if (!silentAddresses.isEmpty()) {
+                return Optional.of(silentAddresses + " stopped answering");
+            }
+            return context.getNowNanos() - deadlineNanos >= 0 ? Optional.of(STALL_CAUSE) : Optional.empty();
+        });
     }
 
     /** An intent that is decided after its owner's timeout changes nothing. */

@@ -70,6 +70,12 @@ final class ProposalQueue {
         return waiting.isEmpty() && offered.isEmpty();
     }
 
+    /** Returns whether writes are delayed until one of the changes is decided. */
+    boolean hasIntentEnd() {
+        return Stream.concat(waiting.stream(), offered.stream())
+                .anyMatch(proposal -> proposal.change instanceof IntentChange.EndIntent);
+    }
+
     /** Returns the members that waiting changes replace or remove. */
     List<Integer> getLostNodeIds(ClusterMetadata base) {
         return waiting.stream()
@@ -99,7 +105,8 @@ final class ProposalQueue {
         waiting.removeIf(isReady);
         long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, clusterMicros, downNodeIds);
-        var budget = new SchemaBudget(base, context.log().getEncodedHead().length, heapSurvey.getMinHeapBytes());
+        var budget = new SchemaBudget(
+                base, context.log().getEncodedHead().length, heapSurvey.getMinHeapBytes(listDepartingIds()));
         var changes = new ArrayList<MetadataChange>();
         for (Proposal proposal : offered) {
             try {
@@ -118,6 +125,16 @@ final class ProposalQueue {
             offeredEntry = new LogEntry(entryId, base.getEpoch() + 1, wallMicros, downNodeIds, changes, clusterMicros);
         }
         return offeredEntry;
+    }
+
+    private List<Integer> listDepartingIds() {
+        return offered.stream()
+                .flatMap(proposal -> switch (proposal.change) {
+                    case RingChange.Decommission(var nodeId) -> Stream.of(nodeId);
+                    case RingChange.RemoveNode(var nodeId) -> Stream.of(nodeId);
+                    default -> Stream.<Integer>empty();
+                })
+                .toList();
     }
 
     /** Completes or requeues the offered changes if metadata has passed their epoch. */

@@ -38,6 +38,9 @@ public final class Proposer {
     private @Nullable Cancellable expiryTimer;
     private boolean isRunning;
     private long highestRound;
+    private long stalledRoundCount;
+    private long lastIntentEpoch;
+    private long deferralEndNanos;
     private double backoffIntervals = MIN_BACKOFF_INTERVALS;
 
     public Proposer(
@@ -128,6 +131,11 @@ public final class Proposer {
             isRunning = false;
             return;
         }
+        if (defersToIntentOwner(base)) {
+            context.loop().schedule(context.toNanos(MIN_BACKOFF_INTERVALS), this::startRound);
+            return;
+        }
+        long deadlineNanos = context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS);
         var ballot = new Ballot(++highestRound, context.loop().getRandom().nextLong());
         context.loop()
                 .requireSuccess(Phase.run(context, base, ballot, null, queue.getLostNodeIds(base))
@@ -135,7 +143,29 @@ public final class Proposer {
                                 ? runAcceptPhase(base, ballot, prepared.vote().entry())
                                 : recoverFromRefusal(base, prepared))
                         .thenCompose(_ -> context.log().waitUntilPublished())
-                        .thenRun(this::startRound));
+                        .thenRun(() -> {
+                            stalledRoundCount += context.getNowNanos() - deadlineNanos >= 0 ? 1 : 0;
+                            startRound();
+                        }));
+    }
+
+    /** Writes wait for the end of an intent, so in each epoch with one, other changes are proposed only after a delay. */
+    private boolean defersToIntentOwner(ClusterMetadata base) {
+        if (base.getIntents().isEmpty()) {
+            return false;
+        }
+        if (base.getEpoch() > lastIntentEpoch) {
+            lastIntentEpoch = base.getEpoch();
+            deferralEndNanos = context.getNowNanos() + context.toNanos(MAX_BACKOFF_INTERVALS);
+            // The last epoch's winner has reset its backoff, and would otherwise win every later one.
+            backoffIntervals = MIN_BACKOFF_INTERVALS;
+        }
+        return !queue.hasIntentEnd() && context.getNowNanos() - deferralEndNanos < 0;
+    }
+
+    /** Returns how many rounds have lasted for a phase's whole timeout, as when this node is cut off or paused. */
+    long getStalledRoundCount() {
+        return stalledRoundCount;
     }
 
     private CompletableFuture<Void> runAcceptPhase(ClusterMetadata base, Ballot ballot, @Nullable LogEntry accepted) {

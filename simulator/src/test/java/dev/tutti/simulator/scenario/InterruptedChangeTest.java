@@ -12,6 +12,7 @@ import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,6 +144,46 @@ class InterruptedChangeTest {
         assertThat(execute(survivor, ONE, SELECT).message()).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsWriteThatFollowsTimeoutOfTruncateWhoseCoordinatorIsPaused(boolean isIntentDecided) {
+        startCluster(3, 3);
+        var hasVoteBegun = new AtomicBoolean();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            hasVoteBegun.compareAndSet(false, message.getRpcMethod().equals("paxos.vote"));
+            return false;
+        });
+        var response = submit(coordinator, TRUNCATE, scenario.getTimestamp());
+        scenario.simulation.runUntil(
+                () -> isIntentDecided ? !coordinator.getMetadata().getIntents().isEmpty() : hasVoteBegun.get());
+        coordinator.getProcess().pause();
+        scenario.simulation.runFor(scaleToProbeInterval(2100));
+
+        requireSuccess(survivor, INSERT);
+        coordinator.getProcess().resume();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
+        assertThat(scenario.simulation.await(response).message()).contains("not applied", "timed out");
+    }
+
+    @Test
+    void refusesNoWriteWhileOtherNodesProposeContinuously() {
+        startCluster(3, 3);
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.getProcess().setMaxDiskLatencyNanos(scaleToProbeInterval(30).toNanos());
+            requireSuccess(node, "CREATE TABLE shop.node" + node.getNodeId() + " (key int PRIMARY KEY)");
+        }
+        scenario.cluster.getNodes().forEach(node -> repeatStatement(node, "TRUNCATE shop.node" + node.getNodeId()));
+
+        for (int index = 0; index < 100; index++) {
+            for (SimulatedNode node : scenario.cluster.getNodes()) {
+                requireSuccess(node, "INSERT INTO shop.node" + node.getNodeId() + " (key) VALUES (1)");
+                scenario.simulation.runFor(scaleToProbeInterval(50));
+            }
+        }
+    }
+
     @Test
     void changesNothingIfMemberMissesIntent() {
         startCluster(3, 3);
@@ -216,6 +257,21 @@ class InterruptedChangeTest {
                 .getFirst();
 
         assertThat(execute(acceptor, QUORUM, TRUNCATE).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+    }
+
+    /** Returns the duration that corresponds to defaultMillis at the default probe interval of 1 s. */
+    private Duration scaleToProbeInterval(long defaultMillis) {
+        return scenario.cluster
+                .getLayout()
+                .settings()
+                .cluster()
+                .probeInterval()
+                .multipliedBy(defaultMillis)
+                .dividedBy(1000);
+    }
+
+    private void repeatStatement(SimulatedNode node, String text) {
+        var _ = submit(node, text, scenario.getTimestamp()).thenRun(() -> repeatStatement(node, text));
     }
 
     private void killCoordinatorAfterDecision(String change, long timestamp) {

@@ -116,6 +116,27 @@ class KnownIssuesTest {
         assertThat(atoms).as("QUORUM read with all nodes up").isNotNull();
     }
 
+    @Test
+    @ExpectedFailure("value written after the client's timeout")
+    void keepsWriteThatFollowsTimeoutOfDelayedTruncate() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 1);
+        executeStatement(scenario, client, CREATE_TABLE);
+        CqlClient delayedClient = connectClient(scenario, 0);
+        scenario.simulation.await(delayedClient.getLogin());
+        scenario.getNode(0).getProcess().pause();
+        var _ = delayedClient.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        executeStatement(scenario, client, INSERT_FIRST);
+        scenario.getNode(0).getProcess().resume();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(executeStatement(scenario, client, SELECT))
+                .as("value written after the client's timeout")
+                .containsExactly(1);
+    }
+
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
         scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(offsetMicros));
         scenario.simulation.runFor(SETTLE_TIME);
