@@ -14,6 +14,6 @@ A second model-run test found that a read which hangs in the middle of a file al
 rows did not catch up. Such a read now fails its request after 30 s, with those that wait for memory behind it, and the command turns to another node.
 
 **Cost.** Up to 32 more threads per shard during a restore. The buffers of an abandoned read are outside the memory budget until it ends. A request that
-hangs while opening its files holds no reservation, and the command waits up to 30 minutes for it.
+hangs while opening its files holds no reservation, and fails after 5 minutes, where the command used to wait for 30.
 
-**Test.** `SnapshotTest.nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles`, `RestoreTest.releasesTheMemoryOfRepairWhileAReadHangs`.
+**Test.** `SnapshotTest.nodeServesWhileRestoreIsBlockedOnTheSnapshotsFiles`, `RestoreTest.releasesTheMemoryOfRepairWhileAReadHangs` and `failsRequestWhoseFilesDoNotOpen`.

@@ -43,6 +43,9 @@ final class PartImport {
     /** Ends a request whose mount hangs, because repair shares the memory that it has reserved. */
     private static final int READ_TIMEOUT_SECONDS = 30;
 
+    /** A part can have thousands of files. */
+    private static final int OPEN_TIMEOUT_SECONDS = 300;
+
     private final EventLoop loop;
     private final RowRestorer restorer;
     private final PartitionScanner scanner;
@@ -74,7 +77,8 @@ final class PartImport {
             PartImportRequest request,
             AtomicInteger timeoutCount) {
         int initialTimeoutCount = timeoutCount.get();
-        return loop.submitBlocking(WorkClass.BACKUP, () -> openPart(fileSystem, request))
+        var opening = loop.submitBlocking(WorkClass.BACKUP, () -> openPart(fileSystem, request));
+        CompletableFuture<ImportProgress> progress = applyTimeout(loop, opening, OPEN_TIMEOUT_SECONDS, timeoutCount)
                 .thenCompose(reader -> {
                     int tableId = request.target().table().id();
                     byte[] afterKey = request.afterKey();
@@ -83,21 +87,21 @@ final class PartImport {
                             BitSet.valueOf(request.rangeBits()),
                             ScanRequest.ALL_STAMPS,
                             afterKey == null ? null : PartitionKey.of(tableId, afterKey)));
-                    CompletableFuture<ImportProgress> result = loop.getMemory()
+                    return loop.getMemory()
                             .callReserved(
                                     MemoryPool.TRANSFER_TARGET,
                                     scanner.estimateMemoryBytes() + BATCH_COPY_COUNT * RowRestorer.MAX_BATCH_BYTES,
                                     () -> timeoutCount.get() == initialTimeoutCount
                                             ? new PartImport(loop, restorer, scanner, timeoutCount).importBatches()
                                             : CompletableFuture.<ImportProgress>failedFuture(createTimeoutError()));
-                    // The result does not wait for the close, which blocks if the mount hangs.
-                    return result.whenComplete((_, _) -> {
-                        var _ = loop.submitBlocking(WorkClass.BACKUP, () -> {
-                            reader.close();
-                            return reader;
-                        });
-                    });
                 });
+        // The result does not wait for the close, which blocks if the mount hangs.
+        return progress.whenComplete((_, _) -> {
+            var _ = opening.thenCompose(reader -> loop.submitBlocking(WorkClass.BACKUP, () -> {
+                reader.close();
+                return reader;
+            }));
+        });
     }
 
     private static SavedViewReader openPart(FileSystem fileSystem, PartImportRequest request) throws IOException {
@@ -119,25 +123,30 @@ final class PartImport {
     }
 
     private CompletableFuture<List<Mutation>> readBatchWithTimeout() {
-        var batch = new CompletableFuture<List<Mutation>>();
-        var timeout = loop.schedule(TimeUnit.SECONDS.toNanos(READ_TIMEOUT_SECONDS), () -> {
+        return applyTimeout(
+                loop, loop.submitBlocking(WorkClass.BACKUP, this::readBatch), READ_TIMEOUT_SECONDS, timeoutCount);
+    }
+
+    private static <T> CompletableFuture<T> applyTimeout(
+            EventLoop loop, CompletableFuture<T> read, int timeoutSeconds, AtomicInteger timeoutCount) {
+        var result = new CompletableFuture<T>();
+        var timeout = loop.schedule(TimeUnit.SECONDS.toNanos(timeoutSeconds), () -> {
             timeoutCount.incrementAndGet();
-            batch.completeExceptionally(createTimeoutError());
+            result.completeExceptionally(createTimeoutError());
         });
-        var _ = loop.submitBlocking(WorkClass.BACKUP, this::readBatch).whenComplete((mutations, failure) -> {
+        var _ = read.whenComplete((value, failure) -> {
             timeout.cancel();
             if (failure == null) {
-                batch.complete(mutations);
+                result.complete(value);
             } else {
-                batch.completeExceptionally(failure);
+                result.completeExceptionally(failure);
             }
         });
-        return batch;
+        return result;
     }
 
     private static SnapshotException createTimeoutError() {
-        return new SnapshotException("a read of a snapshot's files has not ended within " + READ_TIMEOUT_SECONDS
-                + " s; check this node's mount");
+        return new SnapshotException("a read of a snapshot's files has timed out; check this node's mount");
     }
 
     private List<Mutation> readBatch() throws StorageException {

@@ -281,15 +281,8 @@ class RestoreTest {
 
     @Test
     void releasesTheMemoryOfRepairWhileAReadHangs() {
-        scenario.writeToAll(key, scenario.createValue(0, 1));
         var driver = new SnapshotDriver(scenario, saver);
-        Part part = driver.saveParts().parts().getFirst();
-        var request = new PartImportRequest(
-                driver.beginRestore().targets().getFirst(),
-                SnapshotDriver.DIRECTORY.root().toString(),
-                part.name(),
-                part.ranges().getFirst().rangeBits(),
-                null);
+        PartImportRequest request = prepareImport(driver);
         var memory = saver.getDataNode().getShard(0).loop().getMemory();
 
         var result = saver.call(node -> {
@@ -304,6 +297,27 @@ class RestoreTest {
 
         assertThat(memory.getReservedBytes(MemoryPool.TRANSFER_TARGET)).isZero();
         assertThat(driver.awaitFailure(result)).hasMessageContaining("check this node's mount");
+    }
+
+    @Test
+    void failsRequestWhoseFilesDoNotOpen() {
+        var driver = new SnapshotDriver(scenario, saver);
+        PartImportRequest request = prepareImport(driver);
+        saver.getProcess().stallDisk(TimeUnit.HOURS.toNanos(1));
+
+        assertThat(driver.awaitFailure(saver.call(node -> node.getRestores().importPart(request))))
+                .hasMessageContaining("check this node's mount");
+    }
+
+    private PartImportRequest prepareImport(SnapshotDriver driver) {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        Part part = driver.saveParts().parts().getFirst();
+        return new PartImportRequest(
+                driver.beginRestore().targets().getFirst(),
+                SnapshotDriver.DIRECTORY.root().toString(),
+                part.name(),
+                part.ranges().getFirst().rangeBits(),
+                null);
     }
 
     private void setComment(String table, String comment) {
