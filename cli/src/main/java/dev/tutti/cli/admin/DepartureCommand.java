@@ -9,7 +9,6 @@ import dev.tutti.server.api.MemberStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine.Option;
@@ -40,24 +39,23 @@ abstract class DepartureCommand extends AdminCommand {
         ClusterStatus status = initialStatus;
         String lastProgress = "";
         // A node may be settled only because the status precedes its departure.
-        var startedAddresses = new HashSet<String>();
+        List<MemberStatus> startedNodes = List.of();
         for (List<MemberStatus> nodes = findNodes(status, addresses);
                 !nodes.isEmpty();
-                nodes = findNodes(status, addresses)) {
-            for (MemberStatus node : nodes) {
-                if (!Statuses.isSettled(node)) {
-                    startedAddresses.add(node.address());
-                } else if (startedAddresses.contains(node.address())) {
+                nodes = findSameMembers(status, nodes)) {
+            for (MemberStatus node : findSameMembers(status, startedNodes)) {
+                if (Statuses.isSettled(node)) {
                     throw new CommandException("the departure of " + node.address() + " was cancelled");
                 }
             }
+            startedNodes = nodes.stream().filter(node -> !Statuses.isSettled(node)).toList();
             String progress = String.join("; ", StatusPrinter.describeMoves(status));
             if (!progress.isEmpty() && !progress.equals(lastProgress)) {
                 output.println("  " + progress);
                 lastProgress = progress;
             }
             Thread.sleep(POLL_INTERVAL);
-            status = fetchNewerStatus(status, addresses);
+            status = fetchNewerStatus(status, nodes.stream().map(MemberStatus::address).toList());
         }
         addresses.forEach(address -> output.println(address + " has left the cluster."));
     }
@@ -65,6 +63,13 @@ abstract class DepartureCommand extends AdminCommand {
     private static List<MemberStatus> findNodes(ClusterStatus status, List<String> addresses) {
         return status.nodes().stream()
                 .filter(node -> addresses.contains(node.address()))
+                .toList();
+    }
+
+    /** Returns the entries of status for nodes of an earlier one, whose addresses may have changed. */
+    private static List<MemberStatus> findSameMembers(ClusterStatus status, List<MemberStatus> nodes) {
+        return status.nodes().stream()
+                .filter(node -> nodes.stream().anyMatch(node::isSameMember))
                 .toList();
     }
 

@@ -6,7 +6,9 @@ import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.config.NodeOptions;
 import java.io.IOException;
+import dev.tutti.server.api.MemberStatus;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -25,19 +27,24 @@ public final class RemoveNodeCommand extends DepartureCommand {
     @Override
     List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) throws IOException {
         String address = NodeOptions.resolveAddress("NODE", deadHost);
-        if (getStatus.get().nodes().stream().anyMatch(node -> node.address().equals(address) && !node.isUp())) {
-            requireNotServing(address);
+        Optional<MemberStatus> node = Statuses.findNode(getStatus.get(), address);
+        if (node.isPresent()) {
+            requireNotServing(node.get());
         }
         client.call(AdminEndpoint.REMOVE_NODE, new AdminEndpoint.AddressRequest(address));
         return List.of(address);
     }
 
-    /** The members cannot tell a dead node from one that only clients reach, but this command may reach it too. */
-    private void requireNotServing(String address) throws IOException {
-        try (AdminClient client = createClient(address)) {
+    /**
+     * The members cannot tell a dead node from one that only clients reach, but this command may reach it too. A node
+     * that is up in the status is checked as well, since it can be down when the removal arrives.
+     */
+    private void requireNotServing(MemberStatus node) throws IOException {
+        try (AdminClient client = createClient(node.address())) {
             if (client.isReady()) {
-                throw new CommandException(
-                        address + " is cut off from the other nodes, but still serves clients, and"
+                throw new CommandException(node.isUp()
+                        ? node.address() + " is not down; use decommission"
+                        : node.address() + " is cut off from the other nodes, but still serves clients, and"
                                 + " the writes that it acknowledges would be lost. Reconnect it, or stop it and repeat the command");
             }
         }

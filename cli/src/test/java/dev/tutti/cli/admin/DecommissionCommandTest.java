@@ -10,6 +10,7 @@ import java.io.StringWriter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +47,20 @@ class DecommissionCommandTest {
         assertThat(output.toString()).contains("127.0.0.3 was cancelled");
     }
 
+    @Test
+    void waitsForNodeThatRestartsAtNewAddress() throws IOException {
+        assertThat(runCommand("NORMAL NORMAL NORMAL", "NORMAL LEAVING@9", "NORMAL LEAVING@9", "NORMAL"))
+                .isZero();
+        assertThat(requestedPaths).filteredOn(AdminEndpoint.STATUS.path()::equals).hasSize(4);
+    }
+
+    @Test
+    void failsIfNodeIsCancelledAtNewAddress() throws IOException {
+        assertThat(runCommand("NORMAL NORMAL NORMAL", "NORMAL LEAVING LEAVING", "NORMAL NORMAL@9"))
+                .isOne();
+        assertThat(output.toString()).contains("127.0.0.9 was cancelled");
+    }
+
     /** Each of memberships answers one status request, and the last repeats. */
     private int runCommand(String... memberships) throws IOException {
         var remaining = new ArrayDeque<>(List.of(memberships));
@@ -60,10 +75,17 @@ class DecommissionCommandTest {
                 output);
     }
 
+    /** The membership may end with @ and the last octet of the address, which is otherwise nodeNumber. */
+    private static MemberStatus createMember(int nodeNumber, String membership) {
+        String[] parts = membership.split("@", 0);
+        String address = "127.0.0." + (parts.length > 1 ? parts[1] : String.valueOf(nodeNumber));
+        return new MemberStatus(address, new UUID(0, nodeNumber), "rack1", parts[0], true, 1, null);
+    }
+
     static ClusterStatus createStatus(String memberships) {
         String[] states = memberships.split(" ", 0);
         List<MemberStatus> nodes = IntStream.range(0, states.length)
-                .mapToObj(index -> new MemberStatus("127.0.0." + (index + 1), "rack1", states[index], true, 1, null))
+                .mapToObj(index -> createMember(index + 1, states[index]))
                 .toList();
         var summary = new ClusterStatus.Summary("rack1", states.length, states.length, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         var verdict = new ClusterStatus.Verdict(ClusterStatus.Severity.HEALTHY, "");

@@ -28,6 +28,17 @@ class RemoveNodeCommandTest {
 
     private final StringWriter output = new StringWriter();
     private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
+    private boolean isUpInStatus;
+
+    /** The mock accepts the removal, as a member does once it has marked the node as down. */
+    @Test
+    void refusesServingNodeThatBecomesDownAfterTheStatus() throws IOException {
+        isUpInStatus = true;
+
+        assertThat(runCommand(HttpURLConnection.HTTP_OK)).isOne();
+        assertThat(output.toString()).contains(ADDRESS, "is not down");
+        assertThat(requestedPaths).doesNotContain(AdminEndpoint.REMOVE_NODE.path());
+    }
 
     @Test
     void refusesNodeThatIsCutOffButServesClients() throws IOException {
@@ -74,7 +85,7 @@ class RemoveNodeCommandTest {
         }
     }
 
-    private static ClusterStatus createStatus() {
+    private ClusterStatus createStatus() {
         var summary = new ClusterStatus.Summary("rack1", 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         return new ClusterStatus(
                 ADDRESS,
@@ -84,7 +95,7 @@ class RemoveNodeCommandTest {
                 List.of(),
                 summary,
                 List.of(summary),
-                List.of(new MemberStatus(ADDRESS, "rack1", "NORMAL", false, 1, null)),
+                List.of(new MemberStatus(ADDRESS, null, "rack1", "NORMAL", isUpInStatus, 1, null)),
                 List.of(),
                 0,
                 List.of(),

@@ -75,6 +75,7 @@ class StatusPrinterTest {
         List<MemberStatus> nodes = IntStream.range(0, NODE_COUNT)
                 .mapToObj(index -> new MemberStatus(
                         "host" + index,
+                        null,
                         "rack1",
                         "NORMAL",
                         index >= downCount,

@@ -5,15 +5,27 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import java.io.IOException;
+import java.util.Objects;
 
 /** The JSON form of the admin API's records: one property per component. */
 public final class AdminJson {
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .annotationIntrospector(new RequiredByDefaultIntrospector())
             .build();
+
+    /** Requires every property that is not marked with {@code @JsonProperty(required = false)}. */
+    @SuppressWarnings("serial")
+    private static final class RequiredByDefaultIntrospector extends JacksonAnnotationIntrospector {
+        @Override
+        public Boolean hasRequiredMarker(AnnotatedMember member) {
+            return Objects.requireNonNullElse(super.hasRequiredMarker(member), true);
+        }
+    }
 
     private AdminJson() {}
 

@@ -67,6 +67,7 @@ public final class StatusCollector {
     private static MemberStatus describeMember(Member member, @Nullable NodeReport report) {
         return new MemberStatus(
                 member.address(),
+                member.hostId(),
                 member.rack(),
                 member.state().name(),
                 member.status() != NodeStatus.DOWN,
