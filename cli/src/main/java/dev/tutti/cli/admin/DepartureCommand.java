@@ -48,14 +48,16 @@ abstract class DepartureCommand extends AdminCommand {
                     throw new CommandException("the departure of " + node.address() + " was cancelled");
                 }
             }
-            startedNodes = nodes.stream().filter(node -> !Statuses.isSettled(node)).toList();
+            startedNodes =
+                    nodes.stream().filter(node -> !Statuses.isSettled(node)).toList();
             String progress = String.join("; ", StatusPrinter.describeMoves(status));
             if (!progress.isEmpty() && !progress.equals(lastProgress)) {
                 output.println("  " + progress);
                 lastProgress = progress;
             }
             Thread.sleep(POLL_INTERVAL);
-            status = fetchNewerStatus(status, nodes.stream().map(MemberStatus::address).toList());
+            status = fetchNewerStatus(
+                    status, nodes.stream().map(MemberStatus::address).toList());
         }
         addresses.forEach(address -> output.println(address + " has left the cluster."));
     }

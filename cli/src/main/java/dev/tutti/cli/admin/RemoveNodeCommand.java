@@ -4,9 +4,9 @@ import dev.tutti.cli.support.CommandException;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.config.NodeOptions;
 import java.io.IOException;
-import dev.tutti.server.api.MemberStatus;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -42,10 +42,11 @@ public final class RemoveNodeCommand extends DepartureCommand {
     private void requireNotServing(MemberStatus node) throws IOException {
         try (AdminClient client = createClient(node.address())) {
             if (client.isReady()) {
-                throw new CommandException(node.isUp()
-                        ? node.address() + " is not down; use decommission"
-                        : node.address() + " is cut off from the other nodes, but still serves clients, and"
-                                + " the writes that it acknowledges would be lost. Reconnect it, or stop it and repeat the command");
+                throw new CommandException(
+                        node.isUp()
+                                ? node.address() + " is not down; use decommission"
+                                : node.address() + " is cut off from the other nodes, but still serves clients, and"
+                                        + " the writes that it acknowledges would be lost. Reconnect it, or stop it and repeat the command");
             }
         }
     }

@@ -51,7 +51,9 @@ class DecommissionCommandTest {
     void waitsForNodeThatRestartsAtNewAddress() throws IOException {
         assertThat(runCommand("NORMAL NORMAL NORMAL", "NORMAL LEAVING@9", "NORMAL LEAVING@9", "NORMAL"))
                 .isZero();
-        assertThat(requestedPaths).filteredOn(AdminEndpoint.STATUS.path()::equals).hasSize(4);
+        assertThat(requestedPaths)
+                .filteredOn(AdminEndpoint.STATUS.path()::equals)
+                .hasSize(4);
     }
 
     @Test

@@ -84,7 +84,13 @@ public final class TestReports {
                     NodeReport report = getReport.apply(node);
                     double ownership = 3.0 / metadata.getNodes().size();
                     return new MemberStatus(
-                            node.address(), node.hostId(), node.rack(), node.state().name(), report != null, ownership, report);
+                            node.address(),
+                            node.hostId(),
+                            node.rack(),
+                            node.state().name(),
+                            report != null,
+                            ownership,
+                            report);
                 })
                 .toList();
         return StatusSummarizer.summarize(members.getFirst().address(), metadata, members);
