@@ -10,11 +10,15 @@
 up to 2 KiB needs no reservation before the login. At `client.max_connections`, the oldest connection without a login gives way to a new one.
 
 **Failed attempt.** Doing the same at the limit of descriptors let clients take those of the admin port, which `OpenFileLimitTest` caught. That limit goes by a socket's number, so each eviction freed a low
-number for one more client. With `ulimit -n` below about 24,000, idle connections can therefore still keep others out until their login timeout.
+number for one more client.
 
-**What no node can fix.** A right password and a guess look the same until they are hashed. So guesses from the client's own address, or each from a new one, can still delay a role's first
+**Second fix,** for clients that share an address. Within an address, the queue ranks role names in the same way. At `client.max_connections_per_address`, that address's oldest
+connection without a login gives way. At the limit of descriptors, the older half of all such connections do, and the new socket's number may exceed the clients' share by at most 2% of the limit.
+
+**What no node can fix.** A right password and a guess look the same until they are hashed. So guesses at the client's role from its own address, or each with a new address or role name, can still delay a role's first
 login. A lockout was rejected, since it lets a stranger keep a role out for good.
 
 **Cost.** Up to 2 KiB outside the memory budget for each connection that has not logged in, and a second hashing thread.
 
-**Tests.** `HashQueueTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`.
+**Tests.** `HashQueueTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`;
+`OpenFileLimitTest`. `SecurityKnownIssuesTest.admitsLoginBesideGuessesAtItsRoleFromItsAddress` is an expected failure.

@@ -17,7 +17,10 @@ public interface CqlConnection {
     /** Returns the number of this connection's requests that are not answered yet. */
     int getInFlightCount();
 
-    /** Returns whether the client will close this connection by itself, in order, now that the node is draining. */
+    /**
+     * Returns whether the client will close this connection by itself, in order, now that the node is draining, or has to
+     * read the node tables on it before it is closed.
+     */
     boolean isExpectedToLeave();
 
     /** Releases the connection's state after its socket has closed. Later responses are discarded. Idempotent. */

@@ -2,7 +2,11 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.memory.MemoryAccount;
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Set;
@@ -78,6 +82,19 @@ class CqlKnownIssuesTest {
                     .as("count beside a short-lived pair of rows")
                     .isIn("4", "6");
         }
+    }
+
+    @Test
+    @ExpectedFailure("first small read beside a large result")
+    void servesFirstSmallReadWhileLargeResultHoldsThePool() {
+        TestClient client = node.connect();
+        client.run("CREATE TABLE t (k int PRIMARY KEY)");
+        MemoryAccount memory = node.loop.getMemory();
+        memory.createReservation(MemoryPool.RESULT).forceResize(memory.getSharedCapacityBytes(MemoryPool.RESULT));
+
+        assertThat(client.call(new Query("SELECT k FROM t WHERE k = 1")))
+                .as("first small read beside a large result")
+                .isInstanceOf(Rows.class);
     }
 
     private void applyBeforeSecondRead(TestClient client, String statement) {

@@ -110,6 +110,22 @@ final class ResultMemoryTest {
     }
 
     @Test
+    void servesReadAheadOfMuchLargerWaiters() {
+        otherWork.forceResize(poolBytes);
+        Reservation waitingWork = node.loop.getMemory().createReservation(MemoryPool.RESULT);
+        CompletableFuture<Void> grant = waitingWork.acquire(poolBytes);
+        // A plan that has not run counts as large.
+        client.send(client.encode(1, new Query("SELECT k FROM t WHERE k = -1")));
+        node.simulation.runFor(Duration.ofMillis(100));
+
+        otherWork.release();
+
+        assertThat(client.receiveFrame().message).isInstanceOf(Rows.class);
+        assertThat(grant).isCompleted();
+        waitingWork.release();
+    }
+
+    @Test
     void refusesReadThatWaitsTooLong() {
         otherWork.forceResize(poolBytes);
         int readCount = node.data.getReadCount();

@@ -218,6 +218,39 @@ class TopologyEventTest {
         assertThat(control.select(select)).containsExactly("'dc1'");
     }
 
+    @ParameterizedTest
+    @CsvSource({"DOWN, 1", "SERVING, 0"})
+    void repeatsDownOnceTheNodeJsDriverHasReadTheTrueDataCenter(NodeStatus lastStatus, int expectedCount) {
+        TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
+        announceStatus(NodeStatus.DRAINING, 2);
+        receiveEvents(control);
+        control.select(SELECT_PEERS);
+        announceStatus(NodeStatus.DOWN, 2);
+        announceStatus(lastStatus, 2);
+        receiveEvents(control);
+
+        control.select(SELECT_PEERS);
+        node.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(receiveEvents(control)).hasSize(expectedCount).allMatch("DOWN /10.0.0.2:9042"::equals);
+    }
+
+    @Test
+    void lastNodeWaitsUntilTheNodeJsDriverHasReadTheTrueDataCenter() {
+        TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
+        announceStatus(NodeStatus.DRAINING, 2, 3, 4);
+        receiveEvents(control);
+        control.select(SELECT_PEERS);
+        announceStatus(NodeStatus.DRAINING, 1);
+        receiveEvents(control);
+        assertThat(control.getConnection().isExpectedToLeave()).isTrue();
+
+        control.select(SELECT_PEERS);
+        node.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(control.getConnection().isExpectedToLeave()).isFalse();
+    }
+
     @Test
     void showsADrainingNodeToTheJavaDriver3InAnotherDataCenterUntilItIsDown() {
         TestClient control = register("DataStax Java Driver", "3.11.5");

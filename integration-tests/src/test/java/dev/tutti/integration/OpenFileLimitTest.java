@@ -47,9 +47,10 @@ class OpenFileLimitTest {
                 sockets.getLast().connect(new InetSocketAddress(address, 9042));
             }
 
-            TestCluster.awaitCondition("a client is refused")
+            TestCluster.awaitCondition("the clients reach their share")
                     .until(() -> Files.readString(logFile).contains("ulimit -n"));
             runTutti(address, "flush");
+            runTutti(address, "shell", "-e", "SELECT key FROM k.t");
             assertThat(node.isAlive()).isTrue();
         } finally {
             node.destroyForcibly().waitFor();

@@ -1,25 +1,39 @@
 package dev.tutti.core.memory;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
 /**
- * Grants bytes in the order of the requests. A request that exceeds the capacity is granted once the others hold little,
+ * Grants bytes in the order of the requests, except that the smallest ones pass the oldest by up to half of its size in
+ * total. A request that exceeds the capacity is granted once the others hold little,
  * so that no legal size is refused for ever and only one such request runs at a time. Not thread-safe.
  */
 final class ByteSemaphore {
     private static final int OVERSIZE_COMPANION_DIVISOR = 4;
+    private static final int BYPASS_DIVISOR = 2;
 
     /** A queued request; future completes on executor. */
     record Waiter(long byteCount, Executor executor, CompletableFuture<Void> future) {}
 
     private final long capacityBytes;
-    private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
+
+    /** The sequence number of each waiter, oldest first. */
+    private final SequencedMap<Waiter, Long> waiters = new LinkedHashMap<>();
+
+    private final NavigableSet<Waiter> waitersBySize =
+            new TreeSet<>(Comparator.comparingLong(Waiter::byteCount).thenComparing(waiters::get));
     private final LongConsumer overdraftListener;
     private long usedBytes;
+    private long nextSequence;
+
+    /** The bytes that were granted ahead of the oldest waiter since it became the oldest. */
+    private long bypassBytes;
 
     /** @param overdraftListener receives each change of the bytes that are in use beyond capacityBytes */
     ByteSemaphore(long capacityBytes, LongConsumer overdraftListener) {
@@ -38,24 +52,44 @@ final class ByteSemaphore {
     }
 
     void enqueue(Waiter waiter) {
-        waiters.add(waiter);
+        waiters.put(waiter, nextSequence++);
+        waitersBySize.add(waiter);
         grantWaiters();
     }
 
     /** Withdraws the request, or returns its bytes if it has been granted. */
     void cancel(Waiter waiter) {
-        if (!waiters.remove(waiter)) {
+        if (waiters.containsKey(waiter)) {
+            removeWaiter(waiter);
+        } else {
             addUsedBytes(-waiter.byteCount());
         }
         grantWaiters();
     }
 
     private void grantWaiters() {
-        while (!waiters.isEmpty() && fits(0, waiters.getFirst().byteCount())) {
-            Waiter waiter = waiters.removeFirst();
+        while (!waiters.isEmpty()) {
+            Waiter oldest = waiters.firstEntry().getKey();
+            Waiter smallest = waitersBySize.first();
+            Waiter waiter =
+                    bypassBytes + smallest.byteCount() <= oldest.byteCount() / BYPASS_DIVISOR ? smallest : oldest;
+            if (!fits(0, waiter.byteCount())) {
+                return;
+            }
+            bypassBytes += waiter.byteCount();
+            removeWaiter(waiter);
             addUsedBytes(waiter.byteCount());
             waiter.executor().execute(() -> waiter.future().complete(null));
         }
+    }
+
+    private void removeWaiter(Waiter waiter) {
+        if (waiter.equals(waiters.firstEntry().getKey())) {
+            bypassBytes = 0;
+        }
+        // The comparator of waitersBySize reads waiters.
+        waitersBySize.remove(waiter);
+        waiters.remove(waiter);
     }
 
     private void addUsedBytes(long byteCount) {

@@ -20,9 +20,9 @@ final class MemoryBudgetTest {
 
     @Test
     void grantsWaitersOfAllLoopsInOrder() {
-        Reservation holder = reserve(account, 15 * MIB);
+        Reservation holder = reserve(account, 14 * MIB);
         CompletableFuture<Void> first = create(otherAccount).acquire(10 * MIB);
-        CompletableFuture<Void> second = create(account).acquire(MIB);
+        CompletableFuture<Void> second = create(account).acquire(6 * MIB);
         runTasks();
         assertThat(first).isNotDone();
         assertThat(second).isNotDone();
@@ -32,7 +32,31 @@ final class MemoryBudgetTest {
 
         assertThat(first).isCompleted();
         assertThat(second).isCompleted();
-        assertThat(account.getReservedBytes(MemoryPool.RESULT)).isEqualTo(11 * MIB);
+        assertThat(account.getReservedBytes(MemoryPool.RESULT)).isEqualTo(16 * MIB);
+    }
+
+    @Test
+    void smallerWaitersPassEachOldestOneByHalfOfItsSize() {
+        Reservation holder = reserve(account, 12 * MIB);
+        for (int round = 0; round < 2; round++) {
+            Reservation large = create(otherAccount);
+            CompletableFuture<Void> largeGrant = large.acquire(12 * MIB);
+            Reservation small = create(account);
+            for (int index = 0; index <= 6; index++) {
+                CompletableFuture<Void> grant = small.acquire(MIB);
+                runTasks();
+                assertThat(grant.isDone()).as("grant %d", index).isEqualTo(index < 6);
+            }
+            assertThat(largeGrant).isNotDone();
+
+            holder.release();
+            runTasks();
+
+            assertThat(largeGrant).isCompleted();
+            assertThat(small.getByteCount()).isEqualTo(MIB);
+            small.release();
+            holder = large;
+        }
     }
 
     @Test

@@ -102,6 +102,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     @Override
     public boolean isExpectedToLeave() {
+        if (subscriber != null && subscriber.hasIgnoredNodes()) {
+            return true;
+        }
         boolean isControlConnection = subscriber != null && subscriber.isRegistered() && !session.hasAccessedData();
         return driver != DriverKind.PYTHON
                 && !(driver.isJava() && isControlConnection)

@@ -13,7 +13,10 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.system.NodeRows;
 import dev.tutti.cql.system.RingView;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -34,6 +37,9 @@ final class EventSubscriber {
     /** The time for a driver's next control node to adopt the epoch. */
     private static final long RECONNECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The time for the Node.js driver to apply the rows of the node tables. */
+    private static final long ROW_ADOPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     /** With this port, an address denotes no node that a driver knows. */
     private static final int UNKNOWN_PORT = 0;
 
@@ -50,6 +56,12 @@ final class EventSubscriber {
 
     private List<NodeInfo> announcedDrainingNodes = List.of();
 
+    /** The nodes that the Node.js driver has read in another data center, until it has applied their true one. */
+    private final Set<Integer> ignoredNodeIds = new HashSet<>();
+
+    /** By id, the nodes whose last status event was DOWN. */
+    private final Map<Integer, NodeInfo> downNodes = new HashMap<>();
+
     EventSubscriber(
             Shard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
         loop = shard.getLoop();
@@ -58,7 +70,7 @@ final class EventSubscriber {
         this.responses = responses;
         this.driver = driver;
         clientPort = shard.getSettings().clientPort();
-        session.setPeerReadListener(this::removeAliases);
+        session.setPeerReadListener(driver == DriverKind.NODE_JS ? this::updateIgnoredNodes : this::removeAliases);
     }
 
     EventLoop getLoop() {
@@ -76,6 +88,32 @@ final class EventSubscriber {
     /** Returns whether the driver is shown a draining node in another data center, and so ignores it. */
     boolean ignoresDrainingNodes() {
         return driver == DriverKind.NODE_JS || driver == DriverKind.LEGACY_JAVA;
+    }
+
+    /** Returns whether the Node.js driver has yet to learn that a drained node belongs to its data center. */
+    boolean hasIgnoredNodes() {
+        return !ignoredNodeIds.isEmpty();
+    }
+
+    /**
+     * A Node.js driver that has lost all nodes creates a new host for its contact point, but its ring keeps the old one,
+     * which no event reaches. So the old one must be reconnecting by then. For a host that is down, the driver notices the
+     * restored data center only on a status event.
+     */
+    private void updateIgnoredNodes() {
+        Set<Integer> remoteNodeIds = session.getRingView().remoteNodeIds();
+        ignoredNodeIds.addAll(remoteNodeIds);
+        ignoredNodeIds.stream()
+                .filter(nodeId -> !remoteNodeIds.contains(nodeId))
+                .forEach(nodeId -> loop.schedule(ROW_ADOPTION_DELAY_NANOS, () -> restoreIgnoredNode(nodeId)));
+    }
+
+    private void restoreIgnoredNode(int nodeId) {
+        ignoredNodeIds.remove(nodeId);
+        NodeInfo node = downNodes.remove(nodeId);
+        if (node != null) {
+            sendNodeEvent(NodeEvent.DOWN, node, clientPort);
+        }
     }
 
     private static EventType parseType(String name) {
@@ -97,6 +135,11 @@ final class EventSubscriber {
 
     void announceStatusChange(NodeEvent event, NodeInfo node) {
         sendNodeEvent(event, node, clientPort);
+        if (event == NodeEvent.DOWN) {
+            downNodes.put(node.id(), node);
+        } else {
+            downNodes.remove(node.id());
+        }
         // Of the deferred events for one address, the Java driver keeps the last, so this one would cancel the removal.
         if (pendingDifference != null
                 && pendingDifference

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
 /** Bounds a listener's connections, in total, per remote address and by free descriptors. Thread-safe. */
@@ -30,18 +31,21 @@ public final class ConnectionLimiter {
     /** Counts channel until it closes or is released. If a limit is reached, closes it and returns false. */
     public synchronized boolean tryAdmit(Channel channel) {
         String address = Sockets.getRemoteHost(channel);
-        int addressCount = countByAddress.getOrDefault(address, 0);
         boolean lacksDescriptors = descriptors.isExceededBy(channel);
-        if (addressByChannel.size() >= maxCount
-                && !lacksDescriptors
-                && addressCount < maxCountPerAddress
-                && !evictableChannels.isEmpty()) {
-            Channel oldest = evictableChannels.getFirst();
-            log.warn("Closed a connection from %s that had not logged in, because the %s port is full"
-                    .formatted(addressByChannel.get(oldest), portName));
-            release(oldest);
-            Sockets.close(oldest);
+        if (lacksDescriptors && !evictableChannels.isEmpty()) {
+            // The next channels take the freed numbers, so that few ever hold one of the margin.
+            evictOldest(
+                    Math.ceilDiv(evictableChannels.size(), 2),
+                    _ -> true,
+                    "most of the limit of open files is in use; raise it (ulimit -n)");
+            lacksDescriptors = descriptors.isMarginExceededBy(channel);
         }
+        if (!lacksDescriptors && countByAddress.getOrDefault(address, 0) >= maxCountPerAddress) {
+            evictOldest(1, other -> address.equals(addressByChannel.get(other)), "that address is at its limit");
+        } else if (!lacksDescriptors && addressByChannel.size() >= maxCount) {
+            evictOldest(1, _ -> true, "the " + portName + " port is full");
+        }
+        int addressCount = countByAddress.getOrDefault(address, 0);
         if (addressByChannel.size() >= maxCount || addressCount >= maxCountPerAddress) {
             log.warn("Refused a connection to the %s port from %s: %d of %d are open, %d of %d from that address"
                     .formatted(portName, address, addressByChannel.size(), maxCount, addressCount, maxCountPerAddress));
@@ -59,6 +63,16 @@ public final class ConnectionLimiter {
         countByAddress.merge(address, 1, Integer::sum);
         var _ = channel.closeFuture().addListener(_ -> release(channel));
         return true;
+    }
+
+    private void evictOldest(int count, Predicate<Channel> filter, String reason) {
+        for (Channel channel :
+                evictableChannels.stream().filter(filter).limit(count).toList()) {
+            log.warn("Closed a connection from %s that had not logged in, because %s"
+                    .formatted(addressByChannel.get(channel), reason));
+            release(channel);
+            Sockets.close(channel);
+        }
     }
 
     /** Sets whether an admitted channel may be closed to make room for a new one. */

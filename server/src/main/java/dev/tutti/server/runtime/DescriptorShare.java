@@ -19,6 +19,9 @@ public enum DescriptorShare {
                     ? system.getMaxFileDescriptorCount()
                     : Long.MAX_VALUE;
 
+    /** Less than the distance between two shares. */
+    private static final double EVICTION_MARGIN = 0.02;
+
     private final double share;
 
     DescriptorShare(double share) {
@@ -27,6 +30,15 @@ public enum DescriptorShare {
 
     /** The kernel assigns the lowest free number, so a new socket's number counts the descriptors in use below it. */
     boolean isExceededBy(Channel acceptedChannel) {
-        return acceptedChannel instanceof UnixChannel socket && socket.fd().intValue() >= share * DESCRIPTOR_LIMIT;
+        return isAboveShare(acceptedChannel, share);
+    }
+
+    /** Like {@link #isExceededBy}, for a channel that replaces others. */
+    boolean isMarginExceededBy(Channel acceptedChannel) {
+        return isAboveShare(acceptedChannel, share + EVICTION_MARGIN);
+    }
+
+    private static boolean isAboveShare(Channel channel, double maxShare) {
+        return channel instanceof UnixChannel socket && socket.fd().intValue() >= maxShare * DESCRIPTOR_LIMIT;
     }
 }

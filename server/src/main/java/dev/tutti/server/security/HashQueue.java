@@ -3,9 +3,10 @@ package dev.tutti.server.security;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -16,8 +17,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs password hashes on one thread, first those of the addresses with the fewest pending and mismatched ones. A full
- * queue refuses the task that would run last, so guesses from one address displace no login from another. Thread-safe.
+ * Runs password hashes on one thread, first those of the addresses with the fewest pending and mismatched ones, and within
+ * an address those of such role names. A full queue refuses the task that would run last, so guesses displace no login
+ * from another address or as another role. Thread-safe.
  */
 final class HashQueue {
     static final int MAX_QUEUED_HASHES = 32;
@@ -26,7 +28,11 @@ final class HashQueue {
     private static final Duration ADDRESS_EXPIRY = Duration.ofMinutes(10);
 
     private record Task<T>(
-            long rank, long sequence, String address, Supplier<@Nullable T> computation, CompletableFuture<T> result) {}
+            long sequence,
+            String address,
+            String roleKey,
+            Supplier<@Nullable T> computation,
+            CompletableFuture<T> result) {}
 
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -36,14 +42,16 @@ final class HashQueue {
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().daemon().name("tutti-password").factory());
 
-    /** By address, the tasks that are pending or have found a mismatch. */
+    /** By address and by role key, the tasks that are pending or have found a mismatch. */
     private final Cache<String, Long> ranks = Caffeine.newBuilder()
             .maximumSize(MAX_ADDRESS_COUNT)
             .expireAfterWrite(ADDRESS_EXPIRY)
             .build();
 
-    private final NavigableSet<Task<?>> tasks =
-            new TreeSet<>(Comparator.<Task<?>>comparingLong(Task::rank).thenComparingLong(Task::sequence));
+    private final List<Task<?>> tasks = new ArrayList<>();
+    private final Comparator<Task<?>> taskOrder = Comparator.<Task<?>>comparingLong(task -> getRank(task.address()))
+            .thenComparingLong(task -> getRank(task.roleKey()))
+            .thenComparingLong(Task::sequence);
 
     private long nextSequence;
 
@@ -51,17 +59,24 @@ final class HashQueue {
      * @param address empty for a client that has logged in
      * @param computation returns null for a mismatch
      */
-    <T> CompletableFuture<T> submitHashing(String address, Supplier<@Nullable T> computation) {
+    <T> CompletableFuture<T> submitHashing(String address, String roleName, Supplier<@Nullable T> computation) {
         var result = new CompletableFuture<T>();
-        Task<?> refused;
+        // The hash code bounds the size of the key, since the client chooses roleName.
+        String roleKey = address + "/" + roleName.hashCode();
+        Task<?> refused = null;
         synchronized (this) {
-            tasks.add(new Task<>(addRank(address, 1), nextSequence++, address, computation, result));
-            refused = tasks.size() > MAX_QUEUED_HASHES ? tasks.removeLast() : null;
+            var task = new Task<T>(nextSequence++, address, roleKey, computation, result);
+            tasks.add(task);
+            addRank(task, 1);
+            if (tasks.size() > MAX_QUEUED_HASHES) {
+                refused = Collections.max(tasks, taskOrder);
+                tasks.remove(refused);
+                addRank(refused, -1);
+            }
         }
         if (refused == null) {
             thread.execute(() -> runTask(removeFirstTask()));
         } else {
-            var _ = addRank(refused.address(), -1);
             // Caffeine logs every failure of a load but a timeout or a cancellation.
             refused.result()
                     .completeExceptionally(
@@ -71,14 +86,16 @@ final class HashQueue {
     }
 
     private synchronized Task<?> removeFirstTask() {
-        return tasks.removeFirst();
+        Task<?> task = Collections.min(tasks, taskOrder);
+        tasks.remove(task);
+        return task;
     }
 
     private <T> void runTask(Task<T> task) {
         try {
             T value = task.computation().get();
             if (value != null) {
-                var _ = addRank(task.address(), -1);
+                addRank(task, -1);
             }
             task.result().complete(value);
         } catch (RuntimeException e) {
@@ -86,7 +103,12 @@ final class HashQueue {
         }
     }
 
-    private long addRank(String address, long delta) {
-        return ranks.asMap().merge(address, delta, Long::sum);
+    private long getRank(String key) {
+        return ranks.asMap().getOrDefault(key, 0L);
+    }
+
+    private void addRank(Task<?> task, long delta) {
+        ranks.asMap().merge(task.address(), delta, Long::sum);
+        ranks.asMap().merge(task.roleKey(), delta, Long::sum);
     }
 }

@@ -98,7 +98,8 @@ public final class PasswordAuthenticator implements Authenticator {
         return checks.get(
                         computeMac(hash + "$" + password),
                         (_, _) -> (isAdministrator ? administratorHashes : roleHashes)
-                                .submitHashing(clientAddress, () -> checkWithPenalty(password, hash) ? true : null))
+                                .submitHashing(
+                                        clientAddress, roleName, () -> checkWithPenalty(password, hash) ? true : null))
                 .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
     }
 
@@ -110,6 +111,7 @@ public final class PasswordAuthenticator implements Authenticator {
     @Override
     public CompletableFuture<String> hashPassword(String password, @Nullable String currentHash) {
         return roleHashes.submitHashing(
+                "",
                 "",
                 () -> currentHash != null && PasswordHash.matches(password, currentHash)
                         ? currentHash

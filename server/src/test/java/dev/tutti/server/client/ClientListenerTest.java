@@ -26,6 +26,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientListenerTest {
     private static final long LONG_TIMEOUT_NANOS = MINUTES.toNanos(10);
@@ -124,12 +126,19 @@ class ClientListenerTest {
         assertEchoes(connect());
     }
 
-    @Test
-    void replacesTheOldestConnectionWithoutLoginAtTheLimit() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"1, 2", "2, 1"})
+    void replacesTheOldestConnectionWithoutLoginAtTheLimit(int portFactor, int addressFactor) throws IOException {
         listener = new ClientListener(
                 Sockets.createAddress(TestNetwork.FIRST_ADDRESS, 0),
                 new ClientSettings(
-                        MAX_CONNECTIONS, 2 * MAX_CONNECTIONS, LONG_TIMEOUT_NANOS, 1 << 20, LONG_TIMEOUT_NANOS, 0, 0),
+                        portFactor * MAX_CONNECTIONS,
+                        addressFactor * MAX_CONNECTIONS,
+                        LONG_TIMEOUT_NANOS,
+                        1 << 20,
+                        LONG_TIMEOUT_NANOS,
+                        0,
+                        0),
                 new Tls(SecuritySettings.DEFAULTS),
                 threads,
                 service);

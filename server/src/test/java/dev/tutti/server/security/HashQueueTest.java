@@ -6,28 +6,36 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HashQueueTest {
-    @Test
-    void runsALoginBeforeTheGuessesThatFillTheQueue() {
+    @ParameterizedTest
+    @CsvSource({"10.0.0.2, reports", "10.0.0.1, playlists"})
+    void runsALoginBeforeTheGuessesThatFillTheQueue(String address, String roleName) {
+        assertLoginPrecedesGuesses(address, roleName);
+    }
+
+    /** The guesses name the role reports and come from 10.0.0.1. */
+    static void assertLoginPrecedesGuesses(String address, String roleName) {
         var queue = new HashQueue();
         var start = new CompletableFuture<Boolean>();
         var gate = new CompletableFuture<Boolean>();
         var guessCount = new AtomicInteger();
-        var _ = queue.submitHashing("10.0.0.1", () -> start.complete(true) && gate.join());
+        var _ = queue.submitHashing("10.0.0.1", "reports", () -> start.complete(true) && gate.join());
         start.join();
         List<CompletableFuture<Boolean>> guesses = Stream.generate(
-                        () -> queue.<Boolean>submitHashing("10.0.0.1", () -> {
+                        () -> queue.<Boolean>submitHashing("10.0.0.1", "reports", () -> {
                             guessCount.incrementAndGet();
                             return null;
                         }))
                 .limit(100)
                 .toList();
 
-        CompletableFuture<Integer> login = queue.submitHashing("10.0.0.2", guessCount::get);
+        CompletableFuture<Integer> login = queue.submitHashing(address, roleName, guessCount::get);
         gate.complete(true);
 
+        assertThat(login).as("login beside a full queue").isNotCompletedExceptionally();
         assertThat(login.join()).as("guesses before the login").isZero();
         assertThat(guesses)
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
