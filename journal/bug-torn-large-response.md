@@ -39,4 +39,4 @@ Smaller responses are unaffected.
 **Why pages cannot be fixed.** The client has received the earlier page, so the response cannot start over. Showing the later page at the earlier moment needs old versions for as long as a client
 may keep a paging state, on every replica, and that state has no expiry. Refusing the page if earlier rows have changed would read all of them again for each page, and no live partition could be paged.
 
-**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the five after it. `CqlKnownIssuesTest` has expected failures for pages and for both remaining cases.
+**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the tests after it. `CqlKnownIssuesTest` has expected failures for pages and for both remaining cases.

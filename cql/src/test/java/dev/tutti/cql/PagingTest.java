@@ -274,6 +274,43 @@ class PagingTest {
         assertThat(count).isEven().isBetween(2_604, 2_998);
     }
 
+    @ParameterizedTest
+    @CsvSource({"ASC, 2", "ASC, -2", "DESC, 2", "DESC, -2"})
+    void endsWithinAPartitionWhoseFirstRowMovesDuringEveryRead(String direction, int step) {
+        int sign = direction.equals("ASC") ? 1 : -1;
+        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(-2_000, 2_001) + ")");
+        node.data.setMaxReadRowCount(700);
+        String write = (step < 0 ? "UPDATE t SET v = '0'" : "DELETE FROM t") + " WHERE k = 1 AND c IN (%d, %d)";
+        applyBeforeReads(
+                0,
+                IntStream.range(0, 200)
+                        .map(index -> -2_000 + Math.min(step, 0) + step * index)
+                        .mapToObj(row -> write.formatted(sign * row, sign * (row + 1)))
+                        .toList());
+
+        List<String> rows = client.select("SELECT c FROM t WHERE k = 1 ORDER BY c " + direction + " LIMIT 1800");
+
+        int firstRow = Integer.parseInt(rows.getFirst());
+        assertThat(firstRow).isEven();
+        assertThat(rows)
+                .isEqualTo(IntStream.range(0, 1_800)
+                        .mapToObj(index -> Integer.toString(firstRow + sign * index))
+                        .toList());
+    }
+
+    @Test
+    void refusesALimitedResponseWhoseFirstAndLastRowsChangeDuringEveryRead() {
+        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 3_000) + ")");
+        node.data.setMaxReadRowCount(700);
+        applyBeforeReads(
+                0,
+                IntStream.range(1, 200)
+                        .mapToObj(index -> "UPDATE t SET v = '1' WHERE k = 1 AND c IN (%d, 1550)".formatted(-index))
+                        .toList());
+
+        assertThat(client.getError("SELECT v FROM t WHERE k = 1 LIMIT 1800")).contains("changed during each");
+    }
+
     @Test
     void countsInsertedRowsWhileTheirOtherColumnsAreUpdated() {
         IntStream.range(0, 20).forEach(row -> client.run("INSERT INTO t (k, c) VALUES (1, " + row + ")"));

@@ -1,5 +1,7 @@
 package dev.tutti.cql.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
@@ -27,11 +29,14 @@ final class ReadPass {
     private final RowDigest repeatedRows = new RowDigest(null);
     private final RowDigest rowsBeyondHead;
 
-    /** Where the last read began, and where it ended. */
+    /** Where the last read began, and where rowsBeyondHead ends. */
     private byte[] lastStart;
 
     private byte @Nullable [] lastEnd;
     private boolean hasSameStaticCells = true;
+
+    /** Whether rowsBeyondHead includes one read beyond a last result that ended behind the previous pass. */
+    private boolean hasTailMargin;
 
     /** Starts a pass with its first result, which ends at boundary. previous is the pass that it replaces, if any. */
     ReadPass(ReadCommand command, ReadResult result, byte[] boundary, @Nullable ReadPass previous) {
@@ -73,6 +78,36 @@ final class ReadPass {
             earlierRows.addRows(command, result.rows());
             lastStart = nextStart;
         }
+    }
+
+    /**
+     * Returns the next read of rows beyond the last result, or null if none is needed. Writes at the head move the end of
+     * a pass, and only passes with the same end can be compared. So a pass that ends before the previous one reads up to
+     * that one's end, and a pass that ends behind it reads a margin for the next one.
+     */
+    @Nullable
+    ReadCommand createTailRead(int workLimitBytes) {
+        if (previous == null || lastEnd == null || hasTailMargin || Arrays.equals(lastEnd, previous.lastEnd)) {
+            return null;
+        }
+        ReadCommand command =
+                firstCommand.resumeAt(lastEnd, Integer.MAX_VALUE).withLimits(Integer.MAX_VALUE, workLimitBytes);
+        return previous.lastEnd == null || endsBehind(previous.lastEnd)
+                ? command
+                : command.stopAt(previous.lastEnd, Integer.MAX_VALUE);
+    }
+
+    /** Adds the result of the command from {@link #createTailRead}. */
+    void addTailResult(ReadCommand command, ReadResult result) {
+        byte[] previousEnd = requireNonNull(previous).lastEnd;
+        rowsBeyondHead.addRows(command, result.rows());
+        hasTailMargin = previousEnd != null && endsBehind(previousEnd);
+        lastEnd = result.boundary() == null && !hasTailMargin ? previousEnd : result.boundary();
+    }
+
+    private boolean endsBehind(byte[] boundary) {
+        int order = Arrays.compareUnsigned(requireNonNull(lastEnd), boundary);
+        return firstCommand.isReversed() ? order < 0 : order > 0;
     }
 
     /** Returns whether the previous pass proves that this one shows the moment of its first read. */

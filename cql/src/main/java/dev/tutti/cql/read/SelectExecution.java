@@ -324,11 +324,19 @@ final class SelectExecution {
     private void consumeRepeatedResult(PartitionRead read) {
         ReadResult result = requireNonNull(read.result);
         ReadPass pass = requireNonNull(read.pass);
-        pass.addRepeatedResult(read.command, result);
+        if (read.isReadingTail) {
+            pass.addTailResult(read.command, result);
+        } else {
+            pass.addRepeatedResult(read.command, result);
+        }
         store.releaseResult(result);
         byte[] boundary = result.boundary();
         if (request.getSession().isClosed()) {
             request.fail(Session.createClosedError());
+        } else if (read.isReadingTail && pass.isWholeAtFirstRead()) {
+            finishRead(read, read.finalBoundary);
+        } else if (read.isReadingTail) {
+            read.startVerification(read.finalBoundary);
         } else if (boundary != null) {
             read.command = read.command.resumeAt(boundary, Integer.MAX_VALUE);
             read.send();
@@ -435,6 +443,9 @@ final class SelectExecution {
         /** Whether command reads the rows of pass again, after the response has taken its rows up to finalBoundary. */
         private boolean isVerifying;
 
+        /** While isVerifying, whether command is from {@link ReadPass#createTailRead}. */
+        private boolean isReadingTail;
+
         private byte @Nullable [] finalBoundary;
 
         PartitionRead(ReadCommand command) {
@@ -496,7 +507,9 @@ final class SelectExecution {
         void startVerification(byte @Nullable [] boundary) {
             isVerifying = true;
             finalBoundary = boundary;
-            command = requireNonNull(pass).createRepetition(pageReadBytes);
+            ReadCommand tailRead = requireNonNull(pass).createTailRead(pageReadBytes);
+            isReadingTail = tailRead != null;
+            command = tailRead == null ? pass.createRepetition(pageReadBytes) : tailRead;
             send();
         }
 
