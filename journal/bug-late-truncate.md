@@ -17,19 +17,29 @@ propose the end if it fails to answer; that completes the accepted entry or take
 transfer of the metadata. Its lease now waits for the epoch of the first peer that it reaches. Two such members could confirm each other, so only one may lack a durable copy
 when the change succeeds. Both were shown only in simulation.
 
-**A coordinator that was cut off** while it proposed the intent went on after the network healed, and deleted 50 of 50 writes that followed the client's timeout, as a model-run
-test of the fix found. The change is now refused if a Paxos round or the round over the members has taken 2 s. One deadline for the whole statement would refuse it on a slow cluster for good.
+**A delayed statement** went on after its client's timeout, and deleted 50 of 50 later writes, as a model-run test of the fix found. The coordinator was paused, or cut off from the client or the other nodes.
+Each member now records when it last coordinated a write to each table (`LateWriteDetector`). If the members have the intent more than 1.9 s after the statement was sent, the owner asks them, and refuses
+the change if a write began in between. A plain deadline would refuse it on a slow cluster for good. The time of sending is the earliest of the arrival, the start of a pause that ended
+within 1 s before it, and the client's timestamp, if an earlier one of that connection agreed with the node's clock (`SendTimeEstimator`). With the Python driver, 0 of 200 writes were then lost, where all had been.
 
-**Competing proposers** starved an intent's owner, whose backoff grew while the winner's was reset, so writes got `Unavailable` without a fault; the same test found it. In an epoch with an intent, every proposer now resets its
-backoff, and those that end no intent wait up to 0.5 s.
+**Writes got `Unavailable`** after waiting 3 s for an intent. The same test found the first cause, and a repeat of it the others:
+
+- Competing proposers starved the owner. In an epoch with an intent, each now resets its backoff, and those that end no intent wait up to 2 s.
+- An owner disowned a refused intent before it had ended it, so all acceptors competed to do so.
+- An owner with a stalled disk claimed its intent for 10 s. It now answers only once it has stored the epochs that it knows.
+- The owner waited 4 s for a silent member, and now waits 2 s.
 
 **Options that lost.** A fence at the acceptors misses the writes of all other nodes. Annulling an accepted entry is unsafe, since the dead node may have published it.
 A shorter delay before its completion only narrows the window.
 
 **Cost.** One more epoch and round over all members, during which the affected writes wait. After a kill they waited about 0.3 s, and a silent owner takes 2.3 s.
+A change that takes over 1.9 s to start is refused while its table is being written: 1% of continuous truncations from three coordinators, and 10% with 30 ms per disk write.
 A member that is cut off while it has an intent refuses them until it reconnects, as all do without a metadata majority. A client with a fixed timestamp can drop a name only once in 10 minutes.
 
 **Limits.** Intents need protocol version 4. With `cql.allow_changes_with_silent_nodes`, a member gets 1.5 s to adopt the intent, and one that misses it delays nothing.
-A request that is delayed before its intent can still start late, like any write: the protocol does not tell the node when its client stops waiting.
+A client whose timeout is below 2 s can still lose the writes of the difference, since the protocol does not tell the node when its client stops waiting.
 
-**Tests.** `InterruptedChangeTest`; `KnownIssuesTest.keepsWriteThatFollowsTimeoutOfDelayedTruncate` for the last limit.
+**What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
+a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written.
+
+**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; `KnownIssuesTest.keepsWriteThatFollowsTimeoutOfDelayedTruncate` for the rest.

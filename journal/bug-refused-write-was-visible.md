@@ -6,7 +6,7 @@
 
 **Cause.** `Request` planned the statement again, and the new request did not know that the first had been sent.
 
-**Fix.** The new request inherits that fact, and reports any refusal as `WriteFailure`.
+**Fix.** The new request inherits that fact, and reports any refusal as `WriteFailure`. Since [a later fix](bug-write-repeated-after-truncate.md), such a write is not planned again.
 
 **Cost.** A write that races with the drop of its table may report an unknown outcome instead of the missing table.
 

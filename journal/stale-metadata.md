@@ -23,7 +23,7 @@ the replica set, and the simulator stopped below CQL.
 
 - **Planning a sent write again.** The stale local replica already has the first plan's cells. With the client's
   timestamp, an expiring cell beats the plain one of the second plan, and a list append would be repeated. So a write is
-  planned again only if its table id is gone, and otherwise reports an unknown outcome. The check looks at the written
+  planned again only if its table id is gone and [no replica has it](bug-write-repeated-after-truncate.md), and otherwise reports an unknown outcome. The check looks at the written
   columns, so adding a column or dropping an unused one fails no write.
 - **A plan version in every `DataService` call.** It needs a field in each command, the coalescer and the shard hop,
   and a statement of several reads still needs a check at its end. That check alone is enough.

@@ -34,6 +34,7 @@ import dev.tutti.cluster.paxos.AdoptionConfirmer;
 import dev.tutti.cluster.paxos.CreationTimeCorrector;
 import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.IntentCoordinator;
+import dev.tutti.cluster.paxos.LateWriteDetector;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.VoteStore;
 import dev.tutti.core.runtime.EventLoop;
@@ -66,6 +67,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final AdoptionWaiter adoptions;
     private final AdoptionConfirmer confirmer;
     private final IntentCoordinator intentCoordinator;
+    private final LateWriteDetector lateWrites;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final Acceptor acceptor;
@@ -114,7 +116,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
             lease.expire();
             gossiper.pingNeighbours();
         }));
-        proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isTrusted, clock);
+        proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isWallTimeTrusted, clock);
         acceptor = new Acceptor(
                 context,
                 fetcher,
@@ -125,7 +127,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 board::isAlive);
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
-        intentCoordinator = new IntentCoordinator(context, proposer, broadcaster, adoptions);
+        lateWrites = new LateWriteDetector(context);
+        intentCoordinator = new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
@@ -216,6 +219,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         DepartureCompleter.start(context, proposer);
         CreationTimeCorrector.start(context, proposer, board::isAlive);
         confirmer.start();
+        lateWrites.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
@@ -317,10 +321,16 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     @Override
     public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
         return Futures.callOn(
                 context.loop(),
-                () -> waitForMembers(intentCoordinator.proposeChange(change, precondition, requiresAllMembers)));
+                () -> waitForMembers(intentCoordinator.proposeChange(
+                        change, precondition, requiresAllMembers, lease.getEarliestArrivalNanos(sendNanos))));
+    }
+
+    @Override
+    public void recordWrite(int tableId, long arrivalNanos) {
+        lateWrites.recordWrite(tableId, arrivalNanos);
     }
 
     @Override
@@ -428,6 +438,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     @Override
     public boolean isClockTrusted() {
         return clockMonitor.isTrusted();
+    }
+
+    @Override
+    public boolean isWallTimeTrusted(long wallMicros) {
+        return clockMonitor.isWallTimeTrusted(wallMicros);
     }
 
     @Override

@@ -47,9 +47,17 @@ public interface ClusterService {
      * Like {@link #propose}, but a change that voids writes follows a {@link ChangeIntent}.
      *
      * @param requiresAllMembers whether the change fails as UNAVAILABLE if a member is silent about the intent
+     * @param sendNanos the monotonic time by which the client had sent the statement. The change fails as UNAVAILABLE if
+     *     it may void a write that began 2 probe intervals or more after the statement was sent.
      */
     CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers);
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos);
+
+    /**
+     * Records that this node coordinates a write that arrived at a monotonic time. Call it before reading the intents of
+     * {@link #getMetadata}, so that either the write sees an intent or the intent's owner sees the write.
+     */
+    void recordWrite(int tableId, long arrivalNanos);
 
     /** Completes with true once {@link #getMetadata} has none of intents, or with false after 3 probe intervals. */
     CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents);
@@ -117,6 +125,9 @@ public interface ClusterService {
      * jump is noticed by the next call. False until a peer has been measured, unless the node is the only member.
      */
     boolean isClockTrusted();
+
+    /** The same for wallMicros, which the caller has just read. The clock may have been corrected since. */
+    boolean isWallTimeTrusted(long wallMicros);
 
     /** Returns how far a trusted wall clock may have drifted since a peer confirmed it, or 0 if that was recent. */
     long getClockUncertaintyMicros();

@@ -26,6 +26,18 @@ class SmallestHeapTest {
     }
 
     @Test
+    void refusesConcurrentKeyspacesThatTogetherExceedHeapShareOfAnotherMember() {
+        TestCluster cluster = new TestCluster(1, 3, ClusterSettings.MAX_RANGE_COUNT / 2).startAll();
+        reportSmallHeap(cluster.get(2));
+        ClusterService service = cluster.get(0).getService();
+
+        var _ = service.propose(TestMetadata.createKeyspace("music", 3));
+        Throwable failure = cluster.waitForFailure(service.propose(TestMetadata.createKeyspace("video", 3)));
+
+        assertThat(failure).hasMessageContainingAll("keyspaceCount=2", "heapBytes=" + SMALL_HEAP_BYTES);
+    }
+
+    @Test
     void decommissionsMemberWhoseOwnHeapIsTooSmall() {
         TestCluster cluster = new TestCluster(1, 4, ClusterSettings.MAX_RANGE_COUNT).startAll();
         cluster.get(0).propose(TestMetadata.createKeyspace("music", 3));

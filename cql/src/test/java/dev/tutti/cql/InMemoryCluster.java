@@ -81,9 +81,12 @@ final class InMemoryCluster implements ClusterService {
 
     @Override
     public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
         return propose(change, precondition);
     }
+
+    @Override
+    public void recordWrite(int tableId, long arrivalNanos) {}
 
     @Override
     public CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents) {
@@ -157,6 +160,11 @@ final class InMemoryCluster implements ClusterService {
 
     @Override
     public boolean isClockTrusted() {
+        return true;
+    }
+
+    @Override
+    public boolean isWallTimeTrusted(long readingMicros) {
         return true;
     }
 

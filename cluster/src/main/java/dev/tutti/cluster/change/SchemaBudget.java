@@ -54,20 +54,28 @@ public final class SchemaBudget {
                         keyspace.name(), keyspace.replication().factor()));
     }
 
-    /** Returns whether change would be refused for some heap, so that the members' heaps must be known. */
-    public static boolean dependsOnHeap(ClusterMetadata base, long metadataBytes, MetadataChange change) {
-        if (!(change instanceof SchemaChange
-                || change instanceof RingChange.Decommission
-                || change instanceof RingChange.RemoveNode)) {
+    /** Returns whether one of changes, applied in order, would be refused for some heap, so that the members' heaps must be known. */
+    public static boolean dependsOnHeap(ClusterMetadata base, long metadataBytes, List<MetadataChange> changes) {
+        List<MetadataChange> budgetedChanges = changes.stream()
+                .filter(change -> change instanceof SchemaChange
+                        || change instanceof RingChange.Decommission
+                        || change instanceof RingChange.RemoveNode)
+                .toList();
+        if (budgetedChanges.isEmpty()) {
             return false;
         }
         var budget = new SchemaBudget(base, metadataBytes, MIN_HEAP_BYTES);
-        try {
-            budget.applyChange(new MetadataEditor(base, base.getEpoch() + 1, 0, 0, List.of()), change);
-            return false;
-        } catch (ChangeFailedException _) {
-            return budget.isExceeded;
+        var editor = new MetadataEditor(base, base.getEpoch() + 1, 0, 0, List.of());
+        for (MetadataChange change : budgetedChanges) {
+            try {
+                budget.applyChange(editor, change);
+            } catch (ChangeFailedException _) {
+                if (budget.isExceeded) {
+                    return true;
+                }
+            }
         }
+        return false;
     }
 
     /** @throws ChangeFailedException if this or editor rejects the change, which then is not counted */

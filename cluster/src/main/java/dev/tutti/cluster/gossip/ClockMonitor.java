@@ -64,11 +64,16 @@ public final class ClockMonitor {
     /** Returns whether this node and the peers that agree with it outnumber the peers that do not. */
     public boolean isTrusted() {
         for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
-            if (isConfirmed(samples, measureLocalClock())) {
+            if (isWallTimeTrusted(clock.getWallMicros())) {
                 return true;
             }
         }
         return false;
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#isWallTimeTrusted}. */
+    public boolean isWallTimeTrusted(long wallMicros) {
+        return isConfirmed(samples, wallMicros - getElapsedMicros());
     }
 
     /** Returns this node's wall time minus the median of its peers', or else minus the time that it announces. */

@@ -31,11 +31,15 @@ public final class AdoptionWaiter {
 
     /** See {@link dev.tutti.cluster.ClusterService#findSilentMembers}. */
     public CompletableFuture<List<String>> findSilentMembers(long epoch) {
+        return findSilentMembers(epoch, broadcaster.computeDeadlineNanos());
+    }
+
+    /** The same, but a member is silent unless it answers by deadlineNanos. */
+    public CompletableFuture<List<String>> findSilentMembers(long epoch, long deadlineNanos) {
         List<NodeInfo> downMembers = listMembers(isAlive.negate());
         if (!downMembers.isEmpty()) {
             return CompletableFuture.completedFuture(listAddresses(downMembers));
         }
-        long deadlineNanos = broadcaster.computeDeadlineNanos();
         var inquiry = new Inquiry(epoch);
         return CompletableFuture.anyOf(
                         broadcaster.announceToAll(epoch).thenAccept(inquiry.answeredIds::addAll),
@@ -112,7 +116,7 @@ public final class AdoptionWaiter {
                 : broadcaster.announceToAll(epoch);
     }
 
-    private List<NodeInfo> listMembers(IntPredicate idFilter) {
+    public List<NodeInfo> listMembers(IntPredicate idFilter) {
         return context.getMetadata().getNodes().stream()
                 .filter(node -> node.state() != NodeState.REMOVING && idFilter.test(node.id()))
                 .toList();

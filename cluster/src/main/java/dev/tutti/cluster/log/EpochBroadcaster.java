@@ -138,7 +138,7 @@ public final class EpochBroadcaster {
     }
 
     /** Returns whether the member has confirmed to this node that it holds the epoch durably. */
-    boolean hasAdopted(int nodeId, long epoch) {
+    public boolean hasAdopted(int nodeId, long epoch) {
         return adoptedEpochs.getOrDefault(nodeId, 0L) >= epoch;
     }
 

@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +33,18 @@ public final class MetadataLease {
     private static final double CONFIRMATION_TIMEOUT_INTERVALS = 2;
     private static final double MAX_WAIT_INTERVALS = 2.5;
 
+    /** The time after a stall in which the shards read the requests that arrived during it. */
+    private static final double BACKLOG_INTERVALS = 1;
+
+    /** Exceeds any pause that the monotonic clock does not show. */
+    private static final long MAX_UNMEASURED_PAUSE_NANOS = TimeUnit.DAYS.toNanos(365);
+
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private volatile long expiryNanos;
     private long lastTickNanos;
+    private long stallStartNanos;
+    private long backlogEndNanos;
     private @Nullable Confirmation confirmation;
 
     /** Shared by all callers that wait for the lease. */
@@ -51,6 +60,8 @@ public final class MetadataLease {
         this.context = context;
         this.fetcher = fetcher;
         lastTickNanos = context.getNowNanos();
+        stallStartNanos = lastTickNanos;
+        backlogEndNanos = lastTickNanos;
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
     }
@@ -84,9 +95,27 @@ public final class MetadataLease {
 
     /** Ends the lease after a pause that the monotonic clock does not show. */
     public void expire() {
+        recordStall(context.getNowNanos() - MAX_UNMEASURED_PAUSE_NANOS);
         expiryNanos = context.getNowNanos() - context.toNanos(LEASE_INTERVALS);
         confirmation = new Confirmation(context.getNowNanos());
         tick();
+    }
+
+    /** Returns the start of a stall during which a request that was read at readNanos may have arrived, or else readNanos. */
+    public long getEarliestArrivalNanos(long readNanos) {
+        if (hasStalled(context.getNowNanos())) {
+            recordStall(lastTickNanos);
+        }
+        return extendToStallStart(readNanos);
+    }
+
+    private long extendToStallStart(long timeNanos) {
+        return timeNanos - stallStartNanos > 0 && timeNanos - backlogEndNanos < 0 ? stallStartNanos : timeNanos;
+    }
+
+    private void recordStall(long startNanos) {
+        stallStartNanos = extendToStallStart(startNanos);
+        backlogEndNanos = context.getNowNanos() + context.toNanos(BACKLOG_INTERVALS);
     }
 
     private void refuseIfWaiting(CompletableFuture<Boolean> awaitedRenewal) {
@@ -103,6 +132,7 @@ public final class MetadataLease {
     private void tick() {
         long nowNanos = context.getNowNanos();
         if (hasStalled(nowNanos)) {
+            recordStall(lastTickNanos);
             confirmation = new Confirmation(nowNanos);
         }
         lastTickNanos = nowNanos;

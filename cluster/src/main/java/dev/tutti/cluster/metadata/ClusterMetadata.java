@@ -7,6 +7,7 @@ import dev.tutti.core.runtime.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -197,6 +198,10 @@ public final class ClusterMetadata {
 
     public List<ChangeIntent> getIntents() {
         return snapshot.schema().intents();
+    }
+
+    public Optional<ChangeIntent> findIntent(long intentId) {
+        return getIntents().stream().filter(intent -> intent.id() == intentId).findAny();
     }
 
     public List<Role> getRoles() {

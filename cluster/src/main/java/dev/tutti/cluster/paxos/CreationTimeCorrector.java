@@ -39,7 +39,7 @@ public final class CreationTimeCorrector {
                 && metadata.getProtocolVersion() >= MIN_PROTOCOL_VERSION
                 && metadata.getTables().stream()
                         .anyMatch(table -> table.gracePolicy().isCreatedInFuture(wallMicros))
-                && proposer.isClockTrusted()) {
+                && proposer.isWallTimeTrusted(wallMicros)) {
             // The next check repeats a proposal that fails.
             var _ = proposer.propose(new SchemaChange.CorrectCreationTimes());
         }

@@ -11,6 +11,7 @@ import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashSet;
@@ -34,8 +35,14 @@ public final class IntentCoordinator {
     /** Exceeds the time in which the acceptors end the intent of a silent owner. */
     private static final double MAX_WAIT_INTERVALS = 3;
 
-    /** The client may have timed out meanwhile, and have made writes that no member has delayed. */
-    private static final String STALL_CAUSE = "a round of messages among the nodes timed out; repeat the statement";
+    /** Below the shortest default timeout of a driver, 2 s, after which the client may go on to write. */
+    private static final double MAX_DELAY_INTERVALS = 1.9;
+
+    private static final String LATE_WRITE_CAUSE =
+            "it was delayed for so long that its client may have timed out, and it"
+                    + " could delete later writes; repeat the statement, and if this recurs, stop the writes first";
+    private static final String CANCELLATION_CAUSE =
+            "a metadata acceptor cancelled it because a request to this node timed out";
 
     record OwnerRequest(UUID clusterId, long intentId) implements MemberContext.Request {}
 
@@ -50,23 +57,30 @@ public final class IntentCoordinator {
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
     private final AdoptionWaiter adoptions;
+    private final LateWriteDetector lateWrites;
     private final Set<Long> ownedIds = new HashSet<>();
     private final Set<Long> monitoredIds = new HashSet<>();
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
     public IntentCoordinator(
-            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, AdoptionWaiter adoptions) {
+            MemberContext context,
+            Proposer proposer,
+            EpochBroadcaster broadcaster,
+            AdoptionWaiter adoptions,
+            LateWriteDetector lateWrites) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
         this.adoptions = adoptions;
+        this.lateWrites = lateWrites;
     }
 
     public void start() {
+        // An owner whose disk has stalled cannot end its intent, so it must not answer.
         context.register(
                 CHECK_OWNER,
-                (_, request) ->
-                        CompletableFuture.completedFuture(new OwnerResponse(ownedIds.contains(request.intentId()))));
+                (_, request) -> proposer.waitUntilDecisionsPublished()
+                        .thenApply(_ -> new OwnerResponse(ownedIds.contains(request.intentId()))));
         context.log().addListener(_ -> {
             completeWaiters();
             monitorIntents();
@@ -76,9 +90,9 @@ public final class IntentCoordinator {
 
     /** See {@link dev.tutti.cluster.ClusterService#proposeWithIntent}. */
     public CompletableFuture<ClusterMetadata> proposeChange(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
         if (MetadataEditor.needsIntent(context.getMetadata(), change)) {
-            return proposeInTwoEpochs(change, precondition, requiresAllMembers);
+            return proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos);
         }
         var intentRequired = new ChangeFailedException(Reason.UNAVAILABLE, "the change needs an intent");
         return proposer.propose(change, precondition.andThen(latest -> {
@@ -87,45 +101,55 @@ public final class IntentCoordinator {
                     }
                 }))
                 .exceptionallyCompose(failure -> intentRequired.equals(Futures.unwrap(failure))
-                        ? proposeInTwoEpochs(change, precondition, requiresAllMembers)
+                        ? proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos)
                         : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<ClusterMetadata> proposeInTwoEpochs(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers) {
+            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
         long intentId = context.loop().getRandom().nextLong();
         ownedIds.add(intentId);
-        long initialStallCount = proposer.getStalledRoundCount();
         var begin = new IntentChange.BeginIntent(
                 intentId, context.localNodeId(), ChangeScope.of(change).paths());
         return proposer.propose(begin, precondition)
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(toDefiniteFailure(failure)))
-                .thenCompose(metadata -> proposer.getStalledRoundCount() == initialStallCount
-                        ? waitForMembers(metadata.getEpoch(), requiresAllMembers)
-                        : CompletableFuture.completedFuture(Optional.of(STALL_CAUSE)))
+                .exceptionallyCompose(failure -> {
+                    ownedIds.remove(intentId);
+                    return CompletableFuture.failedFuture(toDefiniteFailure(failure));
+                })
+                .thenCompose(metadata -> metadata.findIntent(intentId)
+                        .map(intent -> checkMembers(intent, requiresAllMembers, sendNanos))
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.of(CANCELLATION_CAUSE))))
                 .thenCompose(refusalCause -> {
                     CompletableFuture<ClusterMetadata> result = refusalCause.isEmpty()
-                            ? proposer.enqueueChange(
-                                    change, precondition.andThen(latest -> requireIntent(latest, intentId)))
+                            ? proposer.propose(change, precondition.andThen(latest -> requireIntent(latest, intentId)))
                             : CompletableFuture.failedFuture(createRefusal(refusalCause.get()));
                     // Queued in the same task, so it shares the change's entry. The acceptors repeat it if it fails.
-                    var _ = proposer.propose(new IntentChange.EndIntent(intentId));
+                    var _ = proposer.propose(new IntentChange.EndIntent(intentId))
+                            .whenComplete((_, _) -> ownedIds.remove(intentId));
                     return result;
-                })
-                .whenComplete((_, _) -> ownedIds.remove(intentId));
+                });
     }
 
     /** Completes with the cause of the change's refusal, if there is one. */
-    private CompletableFuture<Optional<String>> waitForMembers(long epoch, boolean requiresAllMembers) {
-        long deadlineNanos = context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS);
+    private CompletableFuture<Optional<String>> checkMembers(
+            ChangeIntent intent, boolean requiresAllMembers, long sendNanos) {
         CompletableFuture<List<String>> inquiry = requiresAllMembers
-                ? adoptions.findSilentMembers(epoch)
-                : broadcaster.waitForMembers(epoch).thenApply(_ -> List.of());
-        return inquiry.thenApply(silentAddresses -> {
+                ? adoptions.findSilentMembers(
+                        intent.epoch(), context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS))
+                : broadcaster.waitForMembers(intent.epoch()).thenApply(_ -> List.of());
+        return inquiry.thenCompose(silentAddresses -> {
             if (!silentAddresses.isEmpty()) {
-                return Optional.of(silentAddresses + " stopped answering");
+                return CompletableFuture.completedFuture(
+                        Optional.of("the requests to " + silentAddresses + " failed or timed out"));
             }
-            return context.getNowNanos() - deadlineNanos >= 0 ? Optional.of(STALL_CAUSE) : Optional.empty();
+            List<Integer> nodeIds = adoptions
+                    .listMembers(nodeId -> requiresAllMembers || broadcaster.hasAdopted(nodeId, intent.epoch()))
+                    .stream()
+                    .map(NodeInfo::id)
+                    .toList();
+            return lateWrites
+                    .mayHaveLateWrites(intent, nodeIds, sendNanos + context.toNanos(MAX_DELAY_INTERVALS))
+                    .thenApply(isUnsafe -> isUnsafe ? Optional.of(LATE_WRITE_CAUSE) : Optional.empty());
         });
     }
 
@@ -138,8 +162,8 @@ public final class IntentCoordinator {
     }
 
     private static void requireIntent(ClusterMetadata latest, long intentId) {
-        if (latest.getIntents().stream().noneMatch(intent -> intent.id() == intentId)) {
-            throw createRefusal("a metadata acceptor cancelled it because this node did not answer");
+        if (latest.findIntent(intentId).isEmpty()) {
+            throw createRefusal(CANCELLATION_CAUSE);
         }
     }
 

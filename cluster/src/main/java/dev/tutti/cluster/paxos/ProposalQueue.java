@@ -71,9 +71,19 @@ final class ProposalQueue {
     }
 
     /** Returns whether writes are delayed until one of the changes is decided. */
-    boolean hasIntentEnd() {
+    boolean hasIntentEnd(ClusterMetadata base) {
         return Stream.concat(waiting.stream(), offered.stream())
-                .anyMatch(proposal -> proposal.change instanceof IntentChange.EndIntent);
+                .anyMatch(proposal -> proposal.change instanceof IntentChange.EndIntent(long intentId)
+                        && base.findIntent(intentId).isPresent());
+    }
+
+    /** Returns whether the next entry needs the members' heaps. */
+    boolean dependsOnHeap(ClusterMetadata base) {
+        return offeredEntry == null
+                && SchemaBudget.dependsOnHeap(
+                        base,
+                        context.log().getEncodedHead().length,
+                        waiting.stream().map(proposal -> proposal.change).toList());
     }
 
     /** Returns the members that waiting changes replace or remove. */
@@ -94,7 +104,12 @@ final class ProposalQueue {
      * is the latest epoch, because changes are rejected against it.
      */
     @Nullable
-    LogEntry offerEntry(ClusterMetadata base, List<Integer> downNodeIds, boolean isClockTrusted, long clusterMicros) {
+    LogEntry offerEntry(
+            ClusterMetadata base,
+            List<Integer> downNodeIds,
+            boolean isClockTrusted,
+            long wallMicros,
+            long clusterMicros) {
         if (offeredEntry != null) {
             return offeredEntry;
         }
@@ -103,7 +118,6 @@ final class ProposalQueue {
                 || !(proposal.change instanceof SchemaChange || proposal.change instanceof IntentChange.BeginIntent);
         offered.addAll(waiting.stream().filter(isReady).toList());
         waiting.removeIf(isReady);
-        long wallMicros = context.loop().getClock().getWallMicros();
         var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, clusterMicros, downNodeIds);
         var budget = new SchemaBudget(
                 base, context.log().getEncodedHead().length, heapSurvey.getMinHeapBytes(listDepartingIds()));

@@ -3,7 +3,6 @@ package dev.tutti.cluster.paxos;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
-import dev.tutti.cluster.change.SchemaBudget;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.EpochBroadcaster;
@@ -14,8 +13,8 @@ import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +29,16 @@ public final class Proposer {
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
     private final LivenessView liveness;
-    private final BooleanSupplier isClockTrusted;
+    private final LongPredicate wallTimeCheck;
     private final ClusterClock clock;
     private final HeapSurvey heapSurvey;
     private final ProposalQueue queue;
 
     private @Nullable Cancellable expiryTimer;
+    private CompletableFuture<Void> latestAppend = CompletableFuture.completedFuture(null);
     private boolean isRunning;
+    private boolean hasSurveyedHeaps;
     private long highestRound;
-    private long stalledRoundCount;
     private long lastIntentEpoch;
     private long deferralEndNanos;
     private double backoffIntervals = MIN_BACKOFF_INTERVALS;
@@ -48,14 +48,14 @@ public final class Proposer {
             EpochFetcher fetcher,
             EpochBroadcaster broadcaster,
             LivenessView liveness,
-            BooleanSupplier isClockTrusted,
+            LongPredicate wallTimeCheck,
             ClusterClock clock) {
         this.clock = clock;
         this.context = context;
         this.fetcher = fetcher;
         this.broadcaster = broadcaster;
         this.liveness = liveness;
-        this.isClockTrusted = isClockTrusted;
+        this.wallTimeCheck = wallTimeCheck;
         heapSurvey =
                 new HeapSurvey(context, liveness::isAlive, Runtime.getRuntime().maxMemory());
         queue = new ProposalQueue(context, heapSurvey);
@@ -70,18 +70,6 @@ public final class Proposer {
      * @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException}
      */
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
-        return SchemaBudget.dependsOnHeap(context.getMetadata(), context.log().getEncodedHead().length, change)
-                ? heapSurvey.queryMembers().thenCompose(_ -> enqueueChange(change, precondition))
-                : enqueueChange(change, precondition);
-    }
-
-    /** Returns whether a schema change would be offered to the acceptors now. */
-    boolean isClockTrusted() {
-        return isClockTrusted.getAsBoolean();
-    }
-
-    /** Unlike {@link #propose}, keeps the order of the calls, and relies on the heaps that are already known. */
-    CompletableFuture<ClusterMetadata> enqueueChange(MetadataChange change, Consumer<ClusterMetadata> precondition) {
         CompletableFuture<ClusterMetadata> result = queue.add(change, precondition);
         if (!isRunning) {
             isRunning = true;
@@ -89,6 +77,11 @@ public final class Proposer {
         }
         maybeScheduleExpiry();
         return result;
+    }
+
+    /** Returns whether a schema change would be offered to the acceptors at wallMicros, which has just been read. */
+    boolean isWallTimeTrusted(long wallMicros) {
+        return wallTimeCheck.test(wallMicros);
     }
 
     /** Has its own timer, because a round can wait for a full disk indefinitely. */
@@ -104,7 +97,8 @@ public final class Proposer {
 
     private String describeObstacle() {
         ClusterMetadata metadata = context.getMetadata();
-        if (hasLiveMajority(metadata) && !isClockTrusted.getAsBoolean()) {
+        if (hasLiveMajority(metadata)
+                && !isWallTimeTrusted(context.loop().getClock().getWallMicros())) {
             return "this node's clock is not confirmed by its peers";
         }
         return "no majority of the metadata acceptors "
@@ -135,7 +129,6 @@ public final class Proposer {
             context.loop().schedule(context.toNanos(MIN_BACKOFF_INTERVALS), this::startRound);
             return;
         }
-        long deadlineNanos = context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS);
         var ballot = new Ballot(++highestRound, context.loop().getRandom().nextLong());
         context.loop()
                 .requireSuccess(Phase.run(context, base, ballot, null, queue.getLostNodeIds(base))
@@ -143,10 +136,7 @@ public final class Proposer {
                                 ? runAcceptPhase(base, ballot, prepared.vote().entry())
                                 : recoverFromRefusal(base, prepared))
                         .thenCompose(_ -> context.log().waitUntilPublished())
-                        .thenRun(() -> {
-                            stalledRoundCount += context.getNowNanos() - deadlineNanos >= 0 ? 1 : 0;
-                            startRound();
-                        }));
+                        .thenRun(this::startRound));
     }
 
     /** Writes wait for the end of an intent, so in each epoch with one, other changes are proposed only after a delay. */
@@ -156,23 +146,27 @@ public final class Proposer {
         }
         if (base.getEpoch() > lastIntentEpoch) {
             lastIntentEpoch = base.getEpoch();
-            deferralEndNanos = context.getNowNanos() + context.toNanos(MAX_BACKOFF_INTERVALS);
+            deferralEndNanos = context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS);
             // The last epoch's winner has reset its backoff, and would otherwise win every later one.
             backoffIntervals = MIN_BACKOFF_INTERVALS;
         }
-        return !queue.hasIntentEnd() && context.getNowNanos() - deferralEndNanos < 0;
-    }
-
-    /** Returns how many rounds have lasted for a phase's whole timeout, as when this node is cut off or paused. */
-    long getStalledRoundCount() {
-        return stalledRoundCount;
+        return !queue.hasIntentEnd(base) && context.getNowNanos() - deferralEndNanos < 0;
     }
 
     private CompletableFuture<Void> runAcceptPhase(ClusterMetadata base, Ballot ballot, @Nullable LogEntry accepted) {
+        if (accepted == null) {
+            if (!hasSurveyedHeaps && queue.dependsOnHeap(base)) {
+                hasSurveyedHeaps = true;
+                return heapSurvey.queryMembers().thenApply(_ -> null);
+            }
+            hasSurveyedHeaps = false;
+        }
+        long wallMicros = context.loop().getClock().getWallMicros();
         // An entry that some acceptor has accepted may be decided already, so it takes precedence.
         LogEntry entry = accepted != null
                 ? accepted
-                : queue.offerEntry(base, liveness.getDownNodeIds(), isClockTrusted.getAsBoolean(), clock.getMicros());
+                : queue.offerEntry(
+                        base, liveness.getDownNodeIds(), isWallTimeTrusted(wallMicros), wallMicros, clock.getMicros());
         if (entry == null) {
             return queue.isEmpty() ? CompletableFuture.completedFuture(null) : backOff();
         }
@@ -182,10 +176,14 @@ public final class Proposer {
 
     private CompletableFuture<Void> learnDecision(LogEntry entry) {
         backoffIntervals = MIN_BACKOFF_INTERVALS;
-        return context.log()
-                .append(entry)
-                .thenCompose(_ -> context.log().waitUntilPublished())
+        latestAppend = context.log().append(entry);
+        return waitUntilDecisionsPublished()
                 .thenRun(() -> context.loop().requireSuccess(broadcaster.broadcast(entry.epoch())));
+    }
+
+    /** Completes once this node has published every epoch that it knows to be decided. */
+    CompletableFuture<Void> waitUntilDecisionsPublished() {
+        return latestAppend.thenCompose(_ -> context.log().waitUntilPublished());
     }
 
     private CompletableFuture<Void> recoverFromRefusal(ClusterMetadata base, Phase.Result result) {

@@ -68,9 +68,9 @@ class SchemaBudgetTest {
     void dependsOnHeapOnlyForLargeSchema() {
         MetadataChange creation = createKeyspace("music", 3);
 
-        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(4096, 1, 1, 1), 0, creation))
+        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(4096, 1, 1, 1), 0, List.of(creation)))
                 .isFalse();
-        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(1 << 16, 1, 1, 1), 0, creation))
+        assertThat(SchemaBudget.dependsOnHeap(TestMetadata.createCluster(1 << 16, 1, 1, 1), 0, List.of(creation)))
                 .isTrue();
     }
 

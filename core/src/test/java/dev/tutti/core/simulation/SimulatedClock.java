@@ -10,6 +10,7 @@ public final class SimulatedClock implements Clock {
     private final Simulation simulation;
     private final long monotonicOriginNanos;
     private long offsetMicros;
+    private int readingCountUntilCorrection;
     private double rate = 1;
     private boolean isSlewed;
     private long rateStartNanos;
@@ -28,7 +29,16 @@ public final class SimulatedClock implements Clock {
 
     @Override
     public long getWallMicros() {
-        return getTrueWallMicros(simulation) + getOffsetMicros();
+        long wallMicros = getTrueWallMicros(simulation) + getOffsetMicros();
+        if (readingCountUntilCorrection > 0 && --readingCountUntilCorrection == 0) {
+            setOffsetMicros(0);
+        }
+        return wallMicros;
+    }
+
+    /** Steps the wall time to the true time after readingCount more readings, even within a task. */
+    public void correctAfterReadings(int readingCount) {
+        readingCountUntilCorrection = readingCount;
     }
 
     @Override

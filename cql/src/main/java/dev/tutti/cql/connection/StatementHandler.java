@@ -85,6 +85,7 @@ final class StatementHandler {
     private void handleExecute(Request request, ByteReader body) {
         StatementId id = StatementId.read(body);
         QueryOptions options = QueryOptions.read(body);
+        request.recordClientTimestamp(options.timestampMicros());
         request.plan(new PreparedExecution(this, id, options));
     }
 
@@ -109,6 +110,7 @@ final class StatementHandler {
     private void handleQuery(Request request, ByteReader body) {
         String text = Wire.readLongString(body);
         QueryOptions options = QueryOptions.read(body);
+        request.recordClientTimestamp(options.timestampMicros());
         String keyspaceName = session.getKeyspaceName();
         request.plan(planned -> executeSimple(planned, text, keyspaceName, options));
     }
@@ -196,6 +198,7 @@ final class StatementHandler {
             entries.add(readBatchEntry(body));
         }
         QueryOptions options = QueryOptions.readForBatch(body);
+        request.recordClientTimestamp(options.timestampMicros());
         request.plan(planned -> executeBatch(planned, isLogged, entries, options));
     }
 

@@ -47,7 +47,10 @@ final class Proposals {
         ClusterService cluster = request.getShard().getCluster();
         CompletableFuture<ClusterMetadata> proposal = change instanceof SchemaChange schemaChange
                 ? cluster.proposeWithIntent(
-                        schemaChange, createRoleCheck(request), Adoptions.requiresAllMembers(request))
+                        schemaChange,
+                        createRoleCheck(request),
+                        Adoptions.requiresAllMembers(request),
+                        request.getSendNanos())
                 : cluster.propose(change, createRoleCheck(request));
         CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
                 ? () -> Adoptions.waitUntilInForce(request, change, decided, true, () -> onDecided.accept(decided))

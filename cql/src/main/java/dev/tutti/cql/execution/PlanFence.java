@@ -12,7 +12,7 @@ import java.util.List;
 final class PlanFence {
     enum Verdict {
         VALID,
-        /** The plan is outdated, and executing a new one repeats no effect. */
+        /** The plan is outdated, and nothing that it wrote remains. */
         PLAN_AGAIN,
         /** The plan is outdated, and replicas may keep what it wrote. */
         OUTCOME_UNKNOWN

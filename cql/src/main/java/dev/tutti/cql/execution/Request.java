@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
@@ -54,6 +55,7 @@ public final class Request {
     private @Nullable EvaluationBudget budget;
     private int bodyBytes;
     private long runStartNanos;
+    private long sendNanos;
     private @Nullable ResultMemory resultMemory;
     private @Nullable ResultMemory previousResultMemory;
     private RequestKind kind = RequestKind.OTHER;
@@ -68,11 +70,8 @@ public final class Request {
     private @Nullable PlanFence fence;
     private int planCount;
 
-    /** The epoch of the first plan. A change whose intent is later is concurrent with the request, and may void it. */
+    /** The epoch of the first write access. A change whose intent is later is concurrent with the request, and may void it. */
     private long firstPlanEpoch = Long.MAX_VALUE;
-
-    /** Whether this plan or an earlier one has sent a write, which readers may have seen before its table was dropped. */
-    private boolean mayHaveWritten;
 
     public Request(Session session, int streamId) {
         this(session, streamId, session.getShard().getLoop().getClock().getMonotonicNanos());
@@ -84,6 +83,7 @@ public final class Request {
         shard = session.getShard();
         this.startNanos = startNanos;
         runStartNanos = startNanos;
+        sendNanos = startNanos;
         reservation = shard.getLoop().getMemory().createReservation(MemoryPool.REQUEST);
         session.addInFlightCount(1);
     }
@@ -158,7 +158,6 @@ public final class Request {
                     ErrorCode.OVERLOADED, "The schema changed " + MAX_PLAN_COUNT + " times during the statement");
         }
         fence = new PlanFence(shard.getCluster().getMetadata());
-        firstPlanEpoch = Math.min(firstPlanEpoch, fence.getPlannedMetadata().getEpoch());
         currentPlanner.accept(this);
     }
 
@@ -173,14 +172,20 @@ public final class Request {
         if (session.getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
-        if (!getPlannedMetadata().getIntents().isEmpty()) {
+        if (access.right() == Right.WRITE) {
+            shard.getCluster().recordWrite(access.table().getId(), startNanos);
             requireNoIntent(access);
         }
         requireNonNull(fence).add(access);
     }
 
     private void requireNoIntent(TableAccess access) {
-        List<ChangeIntent> intents = getPlannedMetadata().getIntents().stream()
+        ClusterMetadata latest = shard.getCluster().getMetadata();
+        firstPlanEpoch = Math.min(firstPlanEpoch, latest.getEpoch());
+        if (latest.getIntents().isEmpty()) {
+            return;
+        }
+        List<ChangeIntent> intents = latest.getIntents().stream()
                 .filter(intent -> intent.epoch() <= firstPlanEpoch && access.isVoidedBy(intent))
                 .toList();
         if (!intents.isEmpty()) {
@@ -211,9 +216,9 @@ public final class Request {
     /** Ends this request without a response, so that the callbacks of its execution do nothing more. */
     private void planAgain() {
         var successor = new Request(session, streamId, startNanos);
+        successor.sendNanos = sendNanos;
         successor.planCount = planCount;
         successor.firstPlanEpoch = firstPlanEpoch;
-        successor.mayHaveWritten = mayHaveWritten;
         successor.options = options;
         successor.warnings = warnings;
         successor.runStartNanos = shard.getLoop().getClock().getMonotonicNanos();
@@ -248,6 +253,16 @@ public final class Request {
         return runStartNanos;
     }
 
+    /** Call it once with the request's default timestamp, in the order of the connection's requests. */
+    public void recordClientTimestamp(long timestampMicros) {
+        sendNanos = session.getSendTimeEstimator().estimateSendNanos(timestampMicros, startNanos);
+    }
+
+    /** Returns a monotonic time by which the client had sent the request. */
+    public long getSendNanos() {
+        return sendNanos;
+    }
+
     public QueryOptions getOptions() {
         return options;
     }
@@ -277,9 +292,25 @@ public final class Request {
     /** Returns the time that decides expiry, which is constant for the request. */
     public long getNowSeconds() {
         if (nowSeconds == NOT_READ) {
-            nowSeconds = shard.getLoop().getClock().getWallMicros() / MICROS_PER_SECOND;
+            nowSeconds = readWallMicros() / MICROS_PER_SECOND;
         }
         return nowSeconds;
+    }
+
+    /** Reads the wall clock; see {@link #requireTrustedTime}. */
+    public long readWallMicros() {
+        return requireTrustedTime(shard.getLoop().getClock().getWallMicros());
+    }
+
+    /**
+     * Returns wallMicros, which has just been read, or refuses a read or write if the peers do not confirm it. The check at
+     * sending does not suffice, since the clock may be corrected before it.
+     */
+    public long requireTrustedTime(long wallMicros) {
+        if (kind != RequestKind.OTHER && !shard.getCluster().isWallTimeTrusted(wallMicros)) {
+            throw Failures.toReadError(this, RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+        }
+        return wallMicros;
     }
 
     public ConsistencyLevel getConsistency() {
@@ -314,10 +345,9 @@ public final class Request {
 
     /** Responds to a write that has met its consistency level. */
     public void completeWrite(Failures.WriteType writeType) {
-        mayHaveWritten = true;
         switch (evaluateFence()) {
-            case VALID -> completeWithVoid();
-            case PLAN_AGAIN -> planAgain();
+            // Enough replicas took the write before they knew of its table's truncation or drop, so it precedes that.
+            case VALID, PLAN_AGAIN -> completeWithVoid();
             case OUTCOME_UNKNOWN ->
                 respondWithError(Failures.toWriteError(
                         this,
@@ -371,15 +401,9 @@ public final class Request {
         }
         boolean isOutcomeUnknown =
                 error.getCode() == ErrorCode.WRITE_TIMEOUT || error.getCode() == ErrorCode.WRITE_FAILURE;
-        mayHaveWritten |= isOutcomeUnknown;
-        if (evaluateFence() == Verdict.PLAN_AGAIN) {
+        // A write that a replica may have applied can have been read and deleted before its table was truncated.
+        if (!isOutcomeUnknown && evaluateFence() == Verdict.PLAN_AGAIN) {
             planAgain();
-        } else if (mayHaveWritten && !isOutcomeUnknown) {
-            String cause =
-                    "the table was dropped or truncated after the write was sent, and the write was then refused: "
-                            + error.getMessage();
-            respondWithError(
-                    Failures.toWriteError(this, new RequestFailure.Failed(1, 0, 1, cause), Failures.WriteType.SIMPLE));
         } else {
             respondWithError(error);
         }

@@ -23,6 +23,7 @@ public final class Session {
     private final ResponseWriter responses;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
+    private final SendTimeEstimator sendTimeEstimator;
     private @Nullable String keyspaceName;
     private RingView ringView = RingView.DEFAULT;
     private Runnable peerReadListener = () -> {};
@@ -54,6 +55,11 @@ public final class Session {
         this.responses = responses;
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
+        sendTimeEstimator = new SendTimeEstimator(shard.getLoop().getClock());
+    }
+
+    SendTimeEstimator getSendTimeEstimator() {
+        return sendTimeEstimator;
     }
 
     Shard getShard() {

@@ -17,12 +17,14 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** What the connections of one shard loop share: services, admission state and reusable buffers. Confined to it. */
 public final class Shard {
     private static final long TICKS_PER_MICROSECOND = 10;
+    private static final long MAX_TIME_UUID_LEAD_TICKS = TimeUnit.SECONDS.toMicros(1) * TICKS_PER_MICROSECOND;
 
     /** The variant bits of a UUID's low half, and the multicast bit that marks its node field as random. */
     private static final long TIME_UUID_SET_BITS = 0x8000_0100_0000_0000L;
@@ -41,8 +43,7 @@ public final class Shard {
     private final Reusable<RowView> rowView = new Reusable<>(RowView::new);
     private final Reusable<RowListWriter> rowWriter = new Reusable<>(RowListWriter::new);
     private final Reusable<RowMerger> rowMerger = new Reusable<>(RowMerger::new);
-    private final long timeUuidLowBits =
-            (UUID.randomUUID().getLeastSignificantBits() | TIME_UUID_SET_BITS) & ~TIME_UUID_CLEAR_BITS;
+    private long timeUuidLowBits = generateTimeUuidLowBits();
     private long lastTimeUuidTicks;
     private int waitingCount;
 
@@ -166,9 +167,18 @@ public final class Shard {
         spareBuffer = buffer.clear();
     }
 
-    /** Returns a unique timeuuid for the current time, greater than this shard's earlier ones. */
-    public byte[] generateTimeUuid() {
-        lastTimeUuidTicks = Math.max(lastTimeUuidTicks + 1, loop.getClock().getWallMicros() * TICKS_PER_MICROSECOND);
+    private static long generateTimeUuidLowBits() {
+        return (UUID.randomUUID().getLeastSignificantBits() | TIME_UUID_SET_BITS) & ~TIME_UUID_CLEAR_BITS;
+    }
+
+    /** Returns a unique timeuuid for wallMicros, greater than this shard's earlier ones unless the clock was corrected. */
+    public byte[] generateTimeUuid(long wallMicros) {
+        long ticks = wallMicros * TICKS_PER_MICROSECOND;
+        if (lastTimeUuidTicks - ticks > MAX_TIME_UUID_LEAD_TICKS) {
+            lastTimeUuidTicks = 0;
+            timeUuidLowBits = generateTimeUuidLowBits();
+        }
+        lastTimeUuidTicks = Math.max(lastTimeUuidTicks + 1, ticks);
         return TimeUuids.create(lastTimeUuidTicks, timeUuidLowBits);
     }
 }

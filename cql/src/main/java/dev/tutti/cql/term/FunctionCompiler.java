@@ -56,7 +56,8 @@ final class FunctionCompiler {
         return switch (name) {
             case "token" -> createResult(compileToken(), NativeType.BIGINT);
             case "now", "currenttimeuuid", "current_timeuuid" ->
-                compileGenerator(request -> request.getShard().generateTimeUuid(), NativeType.TIMEUUID);
+                compileGenerator(
+                        request -> request.getShard().generateTimeUuid(request.readWallMicros()), NativeType.TIMEUUID);
             case "uuid" -> compileGenerator(_ -> Values.ofUuid(UUID.randomUUID()), NativeType.UUID);
             case "currenttimestamp", "current_timestamp" -> compileCurrentInstant(NativeType.TIMESTAMP);
             case "currentdate", "current_date" -> compileCurrentInstant(NativeType.DATE);
@@ -137,8 +138,7 @@ final class FunctionCompiler {
     }
 
     private TypedTerm compileCurrentInstant(NativeType type) {
-        return compileGenerator(
-                request -> encodeInstant(request.getShard().getLoop().getClock().getWallMicros() / 1_000, type), type);
+        return compileGenerator(request -> encodeInstant(request.readWallMicros() / 1_000, type), type);
     }
 
     private static byte[] encodeInstant(long millis, NativeType type) {

@@ -56,7 +56,7 @@ final class ColumnDropFilter {
         var cursor = new RowCursor().reset(row);
         cursor.next();
         var writer = new RowListWriter();
-        long nowMicros = request.getShard().getLoop().getClock().getWallMicros();
+        long nowMicros = request.readWallMicros();
         writer.copyRow(cursor, atom -> isKept(atom, isDefaultTimestamp, nowMicros));
         return writer.output().toByteArray();
     }

@@ -53,7 +53,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         consistency = request.getConsistency();
         long timestamp = request.getOptions().timestampMicros();
         defaultTimestamp = timestamp == QueryOptions.NO_TIMESTAMP
-                ? request.getShard().getDataService().generateTimestamp()
+                ? request.requireTrustedTime(request.getShard().getDataService().generateTimestamp())
                 : timestamp;
     }
 

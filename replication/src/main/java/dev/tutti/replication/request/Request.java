@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  * attempt says that nothing was sent. Confined to the coordinator's event loop.
  */
 abstract class Request<T> {
-    static final RequestFailure UNTRUSTED_CLOCK =
-            new RequestFailure.NotCoordinating("this node's clock is not confirmed by its peers' clocks");
+    static final RequestFailure UNTRUSTED_CLOCK = RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
     private static final int MAX_ATTEMPT_COUNT = 4;
 

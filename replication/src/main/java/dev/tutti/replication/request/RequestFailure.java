@@ -17,7 +17,10 @@ public sealed interface RequestFailure {
     record Overloaded(String message) implements RequestFailure {}
 
     /** Nothing was sent: this node cannot coordinate now, but another may. */
-    record NotCoordinating(String message) implements RequestFailure {}
+    record NotCoordinating(String message) implements RequestFailure {
+        public static final NotCoordinating UNTRUSTED_CLOCK =
+                new NotCoordinating("this node's clock is not confirmed by its peers' clocks");
+    }
 
     /** Nothing was sent: the request breaks a rule, such as a limit on timestamps, or its table does not exist. */
     record Invalid(String message) implements RequestFailure {}

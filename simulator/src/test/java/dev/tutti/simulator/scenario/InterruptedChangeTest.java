@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
@@ -167,11 +168,87 @@ class InterruptedChangeTest {
         assertThat(scenario.simulation.await(response).message()).contains("not applied", "timed out");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {TRUNCATE, "DROP TABLE shop.pairs", "DROP KEYSPACE shop", "ALTER TABLE shop.pairs DROP value"})
+    void keepsWriteThatFollowsTimeoutOfChangeThatArrivedDuringPause(String change) {
+        startCluster(3, 3);
+        var response = submitDuringPause(change);
+
+        requireSuccess(survivor, INSERT);
+        coordinator.getProcess().resume();
+
+        assertThat(scenario.simulation.await(response).message()).contains("not applied", "later writes");
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
+        requireSuccess(coordinator, INSERT, change);
+    }
+
     @Test
-    void refusesNoWriteWhileOtherNodesProposeContinuously() {
+    void appliesDelayedTruncateIfOnlyOtherTablesWereWritten() {
+        startCluster(3, 3);
+        requireSuccess(survivor, "CREATE TABLE shop.others (key int PRIMARY KEY)", INSERT);
+        var response = submitDuringPause(TRUNCATE);
+
+        requireSuccess(survivor, "INSERT INTO shop.others (key) VALUES (1)");
+        coordinator.getProcess().resume();
+        scenario.simulation.runUntil(() -> !survivor.getMetadata().getIntents().isEmpty());
+        requireSuccess(survivor, "INSERT INTO shop.pairs (key, value) VALUES (2, 2)");
+
+        assertThat(scenario.simulation.await(response).message()).isEmpty();
+        assertThat(execute(survivor, QUORUM, "SELECT value FROM shop.pairs").values())
+                .containsExactly(2);
+    }
+
+    @Test
+    void keepsWriteThatFollowsTimeoutOfTruncateThatNetworkDelayed() {
+        startCluster(3, 3);
+        CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
+        scenario.simulation.await(client.execute(QUORUM, SELECT, scenario.getTimestamp()));
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        requireSuccess(survivor, INSERT);
+
+        var response = scenario.simulation.await(client.execute(QUORUM, TRUNCATE, sendMicros));
+
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
+        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void refusesNoWriteWhileDiskOfIntentOwnerIsStalled() {
+        startCluster(3, 3);
+        var _ = submit(coordinator, TRUNCATE, scenario.getTimestamp());
+        scenario.simulation.runUntil(() -> !survivor.getMetadata().getIntents().isEmpty());
+        coordinator.getProcess().stallDisk(SETTLE_TIME.toNanos());
+
+        requireSuccess(survivor, INSERT);
+        scenario.simulation.runFor(SETTLE_TIME.multipliedBy(2));
+
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
+    }
+
+    @Test
+    void refusesNoWriteWhileMemberMissesIntent() {
+        startCluster(3, 3);
+        var response = submit(coordinator, TRUNCATE, scenario.getTimestamp());
+        scenario.simulation.runUntil(
+                () -> !coordinator.getMetadata().getIntents().isEmpty());
+        survivor.getProcess().pause();
+
+        requireSuccess(coordinator, INSERT);
+
+        assertThat(scenario.simulation.await(response).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 150})
+    void refusesNoWriteWhileOtherNodesProposeContinuously(int maxDiskLatencyMillis) {
         startCluster(3, 3);
         for (SimulatedNode node : scenario.cluster.getNodes()) {
-            node.getProcess().setMaxDiskLatencyNanos(scaleToProbeInterval(30).toNanos());
+            node.getProcess()
+                    .setMaxDiskLatencyNanos(
+                            scaleToProbeInterval(maxDiskLatencyMillis).toNanos());
             requireSuccess(node, "CREATE TABLE shop.node" + node.getNodeId() + " (key int PRIMARY KEY)");
         }
         scenario.cluster.getNodes().forEach(node -> repeatStatement(node, "TRUNCATE shop.node" + node.getNodeId()));
@@ -268,6 +345,16 @@ class InterruptedChangeTest {
                 .probeInterval()
                 .multipliedBy(defaultMillis)
                 .dividedBy(1000);
+    }
+
+    /** Pauses the coordinator, sends it change without a timestamp, and runs until a client would have timed out. */
+    private CompletableFuture<CqlResponse> submitDuringPause(String change) {
+        CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
+        scenario.simulation.await(client.getLogin());
+        coordinator.getProcess().pause();
+        var response = client.execute(QUORUM, change);
+        scenario.simulation.runFor(scaleToProbeInterval(2000));
+        return response;
     }
 
     private void repeatStatement(SimulatedNode node, String text) {

@@ -122,15 +122,13 @@ class KnownIssuesTest {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = connectClient(scenario, 1);
         executeStatement(scenario, client, CREATE_TABLE);
-        CqlClient delayedClient = connectClient(scenario, 0);
-        scenario.simulation.await(delayedClient.getLogin());
-        scenario.getNode(0).getProcess().pause();
-        var _ = delayedClient.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
+        long sendMicros = scenario.getTimestamp();
         scenario.simulation.runFor(Duration.ofSeconds(2));
 
         executeStatement(scenario, client, INSERT_FIRST);
-        scenario.getNode(0).getProcess().resume();
-        scenario.simulation.runFor(SETTLE_TIME);
+        // The network delivers the connection's first statement only now.
+        scenario.simulation.await(
+                connectClient(scenario, 0).execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs", sendMicros));
 
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("value written after the client's timeout")

@@ -147,9 +147,10 @@ class StaleMetadataTest {
     }
 
     @Test
-    void quorumWriteIsPlannedAgainAfterTruncation() {
+    void quorumWriteToATruncatedTableIsNotAcknowledged() {
         changeUnnoticed("TRUNCATE music.pairs");
 
+        assertThat(execute(stale, QUORUM, INSERT).error()).isEqualTo(ErrorCode.WRITE_FAILURE);
         assertThat(execute(stale, QUORUM, INSERT).error()).isNull();
         assertThat(execute(current, QUORUM, SELECT + 2).values()).containsExactly(2);
     }
@@ -229,8 +230,25 @@ class StaleMetadataTest {
         assertThat(execute(current, QUORUM, SELECT + 2).values()).containsExactly(2);
         administer("DROP TABLE music.pairs");
 
-        assertThat(scenario.simulation.await(write).error()).isEqualTo(ErrorCode.WRITE_FAILURE);
+        assertThat(scenario.simulation.await(write).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
         assertThat(execute(current, QUORUM, INSERT).error()).isEqualTo(ErrorCode.INVALID);
+    }
+
+    @Test
+    void doesNotRepeatWriteThatWasReadDeletedAndTruncated() {
+        staleNode.getProcess().pause();
+        var write = current.execute(ALL, INSERT, scenario.getTimestamp());
+        scenario.simulation.runFor(Duration.ofMillis(50));
+        assertThat(execute(current, QUORUM, SELECT + 2).values()).containsExactly(2);
+        assertThat(execute(current, QUORUM, "DELETE FROM music.pairs WHERE key = 2")
+                        .error())
+                .isNull();
+        administer("TRUNCATE music.pairs");
+        assertThat(write).isNotDone();
+        staleNode.getProcess().resume();
+        scenario.simulation.await(write);
+
+        assertThat(execute(current, QUORUM, SELECT + 2)).isEqualTo(new CqlResponse(null, "", List.of(), List.of()));
     }
 
     @Test

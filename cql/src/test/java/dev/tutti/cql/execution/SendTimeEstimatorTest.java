@@ -1,0 +1,73 @@
+package dev.tutti.cql.execution;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.runtime.Clock;
+import dev.tutti.cql.protocol.QueryOptions;
+import org.junit.jupiter.api.Test;
+
+class SendTimeEstimatorTest implements Clock {
+    private final SendTimeEstimator estimator = new SendTimeEstimator(this);
+    private long nowSeconds;
+    private long wallOffsetSeconds;
+
+    @Override
+    public long getWallMicros() {
+        return SECONDS.toMicros(nowSeconds + wallOffsetSeconds);
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return SECONDS.toNanos(nowSeconds);
+    }
+
+    @Test
+    void measuresDelayOfEveryRequestOfBurst() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+
+        assertThat(estimateDelaySeconds(110, 130)).isEqualTo(20);
+        assertThat(estimateDelaySeconds(115, 130)).isEqualTo(15);
+        assertThat(estimateDelaySeconds(131, 131)).isZero();
+    }
+
+    @Test
+    void ignoresClientClockThatWasAlwaysSlow() {
+        assertThat(estimateDelaySeconds(90, 100)).isZero();
+        assertThat(estimateDelaySeconds(91, 101)).isZero();
+    }
+
+    @Test
+    void ignoresFixedOldFutureAndAbsentTimestamps() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+
+        assertThat(estimateDelaySeconds(100, 130)).isZero();
+        assertThat(estimateDelaySeconds(1, 130)).isZero();
+        assertThat(estimateDelaySeconds(Long.MAX_VALUE, 130)).isZero();
+        assertThat(estimator.estimateSendNanos(QueryOptions.NO_TIMESTAMP, getMonotonicNanos()))
+                .isEqualTo(getMonotonicNanos());
+    }
+
+    @Test
+    void stopsRelyingOnClientClockThatHasFallenBehind() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+
+        assertThat(estimateDelaySeconds(120, 130)).isEqualTo(10);
+        assertThat(estimateDelaySeconds(126, 136)).isZero();
+    }
+
+    @Test
+    void ignoresStepOfLocalWallClock() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+        wallOffsetSeconds = 60;
+
+        assertThat(estimateDelaySeconds(130, 130)).isZero();
+    }
+
+    private long estimateDelaySeconds(long timestampSeconds, long arrivalSeconds) {
+        nowSeconds = arrivalSeconds;
+        return NANOSECONDS.toSeconds(getMonotonicNanos()
+                - estimator.estimateSendNanos(SECONDS.toMicros(timestampSeconds), getMonotonicNanos()));
+    }
+}
