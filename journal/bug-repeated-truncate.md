@@ -10,6 +10,9 @@
 truncations for 10 minutes. A request with the same table and timestamp is not applied. It gets `WriteTimeout` and not success, since a client with a fixed
 timestamp may have meant a second truncation.
 
+A model-run test of the fix reused a timestamp after those 10 minutes, and lost 50 of 50 writes at ONE. The preview of the change had no time, took it for a repeat, and so skipped the check for silent
+members and the intent. It now uses the wall clock (`InterruptedChangeTest.requiresAllMembersForTruncateThatReusesExpiredTimestamp`).
+
 **Cost.** Such a client can truncate a table only once in 10 minutes. Repeats are recognized only from protocol version 4, and only with client timestamps, which are the drivers' default.
 
 **Tests.** `SilentMemberTest.appliesATruncationOnlyOnceIfADriverRepeatsItsRequest`, `withTheSettingReportsNoSuccessWhileAQuorumLacksTheChange`.

@@ -48,8 +48,8 @@ public final class MetadataEditor {
     }
 
     /** Returns the schema and roles that change would give, or base if it would be rejected. Placement is not derived. */
-    public static ClusterMetadata previewChange(ClusterMetadata base, MetadataChange change) {
-        var editor = new MetadataEditor(base, base.getEpoch() + 1, 0, 0, List.of());
+    public static ClusterMetadata previewChange(ClusterMetadata base, MetadataChange change, long wallMicros) {
+        var editor = new MetadataEditor(base, base.getEpoch() + 1, wallMicros, 0, List.of());
         try {
             editor.applyChange(change);
         } catch (ChangeFailedException _) {
@@ -59,9 +59,9 @@ public final class MetadataEditor {
     }
 
     /** Returns whether change would void writes if it followed base, and all members know {@link ChangeIntent}. */
-    public static boolean needsIntent(ClusterMetadata base, SchemaChange change) {
+    public static boolean needsIntent(ClusterMetadata base, SchemaChange change, long wallMicros) {
         return ChangeScope.of(change).mayVoid()
-                && previewChange(base, change).getSnapshot().schema().pendingChanges().stream()
+                && previewChange(base, change, wallMicros).getSnapshot().schema().pendingChanges().stream()
                         .anyMatch(pending -> pending.epoch() > base.getEpoch());
     }
 

@@ -91,18 +91,22 @@ public final class IntentCoordinator {
     /** See {@link dev.tutti.cluster.ClusterService#proposeWithIntent}. */
     public CompletableFuture<ClusterMetadata> proposeChange(
             SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
-        if (MetadataEditor.needsIntent(context.getMetadata(), change)) {
+        if (needsIntent(context.getMetadata(), change)) {
             return proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos);
         }
         var intentRequired = new ChangeFailedException(Reason.UNAVAILABLE, "the change needs an intent");
         return proposer.propose(change, precondition.andThen(latest -> {
-                    if (MetadataEditor.needsIntent(latest, change)) {
+                    if (needsIntent(latest, change)) {
                         throw intentRequired;
                     }
                 }))
                 .exceptionallyCompose(failure -> intentRequired.equals(Futures.unwrap(failure))
                         ? proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    private boolean needsIntent(ClusterMetadata base, SchemaChange change) {
+        return MetadataEditor.needsIntent(base, change, context.loop().getClock().getWallMicros());
     }
 
     private CompletableFuture<ClusterMetadata> proposeInTwoEpochs(

@@ -38,7 +38,7 @@ final class Adoptions {
     static void checkMembers(Request request, MetadataChange change, Runnable continuation) {
         ClusterMetadata planned = request.getPlannedMetadata();
         boolean isPending = !ChangeScope.of(change)
-                .findPendingChanges(planned, MetadataEditor.previewChange(planned, change))
+                .findPendingChanges(planned, MetadataEditor.previewChange(planned, change, request.readWallMicros()))
                 .isEmpty();
         boolean isRequested = isAtAll(request)
                 && (isPending || !selectAffectedKeyspaces(change, planned).isEmpty());

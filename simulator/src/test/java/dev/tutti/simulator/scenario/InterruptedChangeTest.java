@@ -13,6 +13,7 @@ import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -300,6 +301,19 @@ class InterruptedChangeTest {
                         .await(submit(survivor, drop, timestamp + 1))
                         .message())
                 .isEmpty();
+    }
+
+    @Test
+    void requiresAllMembersForTruncateThatReusesExpiredTimestamp() {
+        startCluster(3, 3);
+        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).message()).isEmpty();
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(TimeUnit.MINUTES.toMicros(11)));
+        scenario.simulation.runFor(SETTLE_TIME.multipliedBy(2));
+        requireSuccess(coordinator, INSERT);
+        scenario.isolateNode(survivor);
+
+        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(execute(coordinator, QUORUM, SELECT).values()).containsExactly(1);
     }
 
     @Test
