@@ -12,6 +12,8 @@
 have died. It must then either serve ONE in both, or in neither, which would end ONE on the last live replica. So stopping it first stays the operator's duty. It stops itself on the first contact
 with a member or seed. If all of those have left, it has nobody to ask; after a restart it then coordinates nothing, since no peer confirms its clock.
 
+Handing its writes over at that contact was not tried. The node may never reach a member again, and the members purge tombstones without waiting for it, so a late write could revive a deleted row.
+
 **Cost.** The command takes up to 5 s longer for a machine that does not answer, and 15 s for a paused process.
 
 **Tests.** `RemoveNodeCommandTest`; `ClusterKnownIssuesTest.stopsNodeThatWasRemovedWhileCutOff` for the rest.

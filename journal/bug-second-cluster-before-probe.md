@@ -10,7 +10,8 @@ seeds, in a cluster of six, it served the second cluster indefinitely. So did se
 **Fix.** A member of a cluster without keyspaces keeps its client port closed for two probe intervals, and stops if an older cluster of the same name probes it. Other seeds now excuse only the start that founded the cluster.
 
 **What no fix can cover.** While it is cut off, the node has the same empty disk, options and messages as a first start, which must found a cluster. Only an explicit option for
-founding could separate them, and that would break every documented first start. Two or three seeds make the case rare.
+founding could separate them, and that would break every documented first start. The marker in memory cannot either: a reboot erases it, and an operator who
+empties the directories to begin again leaves the same one. Two or three seeds make the case rare.
 A second cluster with several nodes and a keyspace is only warned of, since the older one [may be a leftover](bug-old-cluster-stops-founder.md).
 
 **Cost.** A node starts up to 2 s later until its cluster has a keyspace. A leftover node of an older cluster stops the nodes of such a cluster that it probes.

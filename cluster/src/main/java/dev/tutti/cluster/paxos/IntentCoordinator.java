@@ -106,7 +106,8 @@ public final class IntentCoordinator {
     }
 
     private boolean needsIntent(ClusterMetadata base, SchemaChange change) {
-        return MetadataEditor.needsIntent(base, change, context.loop().getClock().getWallMicros());
+        return MetadataEditor.needsIntent(
+                base, change, context.loop().getClock().getWallMicros());
     }
 
     private CompletableFuture<ClusterMetadata> proposeInTwoEpochs(

@@ -306,13 +306,17 @@ class InterruptedChangeTest {
     @Test
     void requiresAllMembersForTruncateThatReusesExpiredTimestamp() {
         startCluster(3, 3);
-        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).message()).isEmpty();
-        scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(TimeUnit.MINUTES.toMicros(11)));
+        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).message())
+                .isEmpty();
+        scenario.cluster
+                .getNodes()
+                .forEach(node -> node.getMachine().getClock().setOffsetMicros(TimeUnit.MINUTES.toMicros(11)));
         scenario.simulation.runFor(SETTLE_TIME.multipliedBy(2));
         requireSuccess(coordinator, INSERT);
         scenario.isolateNode(survivor);
 
-        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).error())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(execute(coordinator, QUORUM, SELECT).values()).containsExactly(1);
     }
 
