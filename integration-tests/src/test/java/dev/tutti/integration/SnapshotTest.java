@@ -111,6 +111,8 @@ class SnapshotTest {
                     CREATE KEYSPACE billing WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};
                     CREATE ROLE accountant WITH PASSWORD = 'correct horse' AND LOGIN = true;
                     CREATE ROLE player;
+                    CREATE ROLE analyst;
+                    GRANT SELECT ON ALL KEYSPACES TO analyst;
                     GRANT SELECT ON KEYSPACE test TO player;
                     GRANT SELECT ON KEYSPACE billing TO accountant;
                     CREATE TABLE test.pairs (key int PRIMARY KEY, value text);
@@ -126,6 +128,7 @@ class SnapshotTest {
             Files.delete(listFiles(snapshot).getFirst());
             cluster.runCommand(1, "snapshot", location).assertFailure("with --keyspace=test");
             cluster.runCommand(1, "snapshot", location, "--keyspace=billing").assertFailure("with --keyspace=test");
+            cluster.runCql("GRANT MODIFY ON KEYSPACE test TO player").assertSuccess();
             cluster.runCommand(1, "snapshot", location, "--keyspace=test", "--roles")
                     .assertFailure("without --roles");
             cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("is unusable", "Saved");
@@ -135,7 +138,7 @@ class SnapshotTest {
             }
             assertThat(snapshot.resolve("manifest.json"))
                     .content()
-                    .contains("player")
+                    .contains("player", "analyst")
                     .doesNotContain("accountant");
             Path withRoles = directory.resolve("roles");
             cluster.runCommand(1, "snapshot", "--directory=" + withRoles, "--keyspace=test", "--roles")

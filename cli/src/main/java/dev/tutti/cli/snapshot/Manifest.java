@@ -27,10 +27,17 @@ import java.util.zip.CRC32C;
  *
  * @param startTime ISO 8601; the snapshot holds every write acknowledged at QUORUM before it
  * @param keyspaceNames the argument of --keyspace, sorted; empty if all keyspaces were requested
+ * @param savesRoles whether all roles were requested, and not only those of keyspaceNames
  * @param parts have disjoint ranges
  */
 record Manifest(
-        int formatVersion, String id, String startTime, List<String> keyspaceNames, Source source, List<Part> parts) {
+        int formatVersion,
+        String id,
+        String startTime,
+        List<String> keyspaceNames,
+        boolean savesRoles,
+        Source source,
+        List<Part> parts) {
     static final int FORMAT_VERSION = 2;
 
     private static final String PARTIAL_PREFIX = "manifest";
@@ -61,6 +68,7 @@ record Manifest(
             throw new CommandException(file + " is damaged or was edited: its checksum does not match");
         }
         root.putIfAbsent("keyspaceNames", root.arrayNode());
+        root.putIfAbsent("savesRoles", root.booleanNode(true));
         for (JsonNode table : root.findParents("columns")) {
             ((ObjectNode) table).putIfAbsent("columnDrops", root.arrayNode());
             ((ObjectNode) table).putIfAbsent("timestampFloorMicros", root.numberNode(Long.MIN_VALUE));
@@ -96,12 +104,13 @@ record Manifest(
                 id,
                 startTime,
                 keyspaceNames,
+                savesRoles,
                 new Source(source.clusterId(), source.rangeCount(), catalog),
                 parts);
     }
 
     Manifest withParts(List<Part> newParts) {
-        return new Manifest(formatVersion, id, startTime, keyspaceNames, source, newParts);
+        return new Manifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, newParts);
     }
 
     /** Returns the ranges that no part has, for each keyspace that has any. */

@@ -82,16 +82,19 @@ public final class SnapshotCommand extends TransferCommand {
 
     private Catalog selectCatalog(Source source) {
         Catalog selected = selectKeyspaces(source.catalog());
-        return new Catalog(selected.tables(), selected.keyspaces(), selectRoles(source, savesRoles));
+        return new Catalog(selected.tables(), selected.keyspaces(), selectRoles(source));
     }
 
-    private List<Role> selectRoles(Source source, boolean selectsAll) {
+    private boolean savesAllRoles() {
+        return savesRoles || keyspaceNames.isEmpty();
+    }
+
+    private List<Role> selectRoles(Source source) {
         return source.catalog().roles().stream()
-                .filter(role -> selectsAll
-                        || keyspaceNames.isEmpty()
+                .filter(role -> savesAllRoles()
                         || role.grants().stream()
                                 .anyMatch(
-                                        grant -> grant.keyspace() != null && keyspaceNames.contains(grant.keyspace())))
+                                        grant -> grant.keyspace() == null || keyspaceNames.contains(grant.keyspace())))
                 .toList();
     }
 
@@ -110,6 +113,7 @@ public final class SnapshotCommand extends TransferCommand {
                 UUID.randomUUID().toString(),
                 startTime.toString(),
                 listRequestedKeyspaces(),
+                savesAllRoles(),
                 new Source(source.clusterId(), source.rangeCount(), selectCatalog(source)),
                 List.of());
         manifest.writeDurably(target.getIncompleteManifest());
@@ -131,9 +135,7 @@ public final class SnapshotCommand extends TransferCommand {
                     + (savedNames.isEmpty() ? "without --keyspace" : "with --keyspace=" + String.join(",", savedNames))
                     + "; repeat that command, or start again in a new directory");
         }
-        List<Role> savedRoles = manifest.source().catalog().roles();
-        if (!savedRoles.equals(selectRoles(source, savesRoles))
-                && savedRoles.equals(selectRoles(source, !savesRoles))) {
+        if (manifest.savesRoles() != savesAllRoles()) {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot that was started "
                     + (savesRoles ? "without" : "with")
                     + " --roles; repeat that command, or start again in a new directory");
