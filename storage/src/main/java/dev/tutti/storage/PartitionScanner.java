@@ -35,7 +35,7 @@ public interface PartitionScanner extends AutoCloseable {
     /** Estimates the most memory that the scanner, and a consumer that copies its entries, hold. Does not block. */
     long estimateMemoryBytes();
 
-    /** Returns the bytes of data blocks read so far. */
+    /** Returns the bytes of data blocks read so far. Callable from any thread. */
     long getReadBytes();
 
     /** Idempotent and callable from any thread, but not during another call. Does not block. */

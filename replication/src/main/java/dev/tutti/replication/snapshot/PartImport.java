@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ final class PartImport {
     /** A batch is also in its messages to the replicas. */
     private static final int BATCH_COPY_COUNT = 2;
 
-    /** Ends a request whose mount hangs, because repair shares the memory that it has reserved. */
+    /** Ends a request that reads no block for this long, because repair shares the memory that it has reserved. */
     private static final int READ_TIMEOUT_SECONDS = 30;
 
     /** A part can have thousands of files. */
@@ -78,7 +79,8 @@ final class PartImport {
             AtomicInteger timeoutCount) {
         int initialTimeoutCount = timeoutCount.get();
         var opening = loop.submitBlocking(WorkClass.BACKUP, () -> openPart(fileSystem, request));
-        CompletableFuture<ImportProgress> progress = applyTimeout(loop, opening, OPEN_TIMEOUT_SECONDS, timeoutCount)
+        CompletableFuture<ImportProgress> progress = applyTimeout(
+                        loop, opening, OPEN_TIMEOUT_SECONDS, () -> 0, timeoutCount)
                 .thenCompose(reader -> {
                     int tableId = request.target().table().id();
                     byte[] afterKey = request.afterKey();
@@ -124,25 +126,23 @@ final class PartImport {
 
     private CompletableFuture<List<Mutation>> readBatchWithTimeout() {
         return applyTimeout(
-                loop, loop.submitBlocking(WorkClass.BACKUP, this::readBatch), READ_TIMEOUT_SECONDS, timeoutCount);
+                loop,
+                loop.submitBlocking(WorkClass.BACKUP, this::readBatch),
+                READ_TIMEOUT_SECONDS,
+                scanner::getReadBytes,
+                timeoutCount);
     }
 
     private static <T> CompletableFuture<T> applyTimeout(
-            EventLoop loop, CompletableFuture<T> read, int timeoutSeconds, AtomicInteger timeoutCount) {
-        var result = new CompletableFuture<T>();
-        var timeout = loop.schedule(TimeUnit.SECONDS.toNanos(timeoutSeconds), () -> {
+            EventLoop loop,
+            CompletableFuture<T> read,
+            int timeoutSeconds,
+            LongSupplier readBytes,
+            AtomicInteger timeoutCount) {
+        return ProgressTimeout.applyTo(read, loop, TimeUnit.SECONDS.toNanos(timeoutSeconds), readBytes, () -> {
             timeoutCount.incrementAndGet();
-            result.completeExceptionally(createTimeoutError());
+            return createTimeoutError();
         });
-        var _ = read.whenComplete((value, failure) -> {
-            timeout.cancel();
-            if (failure == null) {
-                result.complete(value);
-            } else {
-                result.completeExceptionally(failure);
-            }
-        });
-        return result;
     }
 
     private static SnapshotException createTimeoutError() {
