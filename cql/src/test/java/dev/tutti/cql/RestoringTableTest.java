@@ -49,6 +49,15 @@ class RestoringTableTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE copy (k int PRIMARY KEY)", "ALTER TABLE likes"})
+    void refusesCopiedMarker(String statement) {
+        client.run("ALTER TABLE likes WITH comment = 'abandoned restore'");
+
+        assertThat(client.getError(statement + " WITH comment = 'incomplete restore of snapshot 1-a, table 3'"))
+                .contains("only tutti restore");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"comment = 'mine'", "gc_grace_seconds = 60", "import_mode = true"})
     void refusesOptionsThatTheRestoreNeedsUntilItIsAbandoned(String option) {
         assertThat(client.getError("ALTER TABLE likes WITH " + option)).contains("is being restored");

@@ -59,6 +59,10 @@ record TableOptionChanges(
         if (comment != null && comment.length() > MAX_COMMENT_LENGTH) {
             throw CqlException.limitExceeded("Comment length", comment.length(), MAX_COMMENT_LENGTH);
         }
+        if (comment != null && RestoreMarker.isMarker(comment)) {
+            throw CqlException.invalid("comment = '" + comment + "' marks an incomplete restore, and only tutti restore"
+                    + " may set it. Use another comment, and check gc_grace_seconds, which a restore raises");
+        }
         List<String> ignored =
                 properties.getNames().stream().filter(TUNING_NAMES::contains).toList();
         return new TableOptionChanges(

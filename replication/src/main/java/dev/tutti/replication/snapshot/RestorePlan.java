@@ -184,6 +184,13 @@ final class RestorePlan {
                         + nodeCount + ", so QUORUM fails until you add nodes or lower the factor");
             }
         }
+        for (Table table : catalog.tables()) {
+            if (RestoreMarker.isMarker(table.options().comment())) {
+                warnings.add(
+                        "Table " + table.getQualifiedName() + " was saved during an incomplete restore, so it may lack"
+                                + " rows and has that restore's gc_grace_seconds");
+            }
+        }
         if (!hasAllChanges(metadata)
                 && catalog.tables().stream()
                         .anyMatch(table -> !DeferredDeletions.of(table).isEmpty())) {

@@ -136,7 +136,10 @@ public final class RestoreService {
         Table table = target.table();
         var changes = new ArrayList<SchemaChange>();
         var deletions = DeferredDeletions.of(table);
-        String comment = table.options().comment();
+        // A saved marker would let its restore continue in this table, whose columns may differ.
+        String comment = RestoreMarker.isMarker(table.options().comment())
+                ? RestoreMarker.ABANDONED_COMMENT
+                : table.options().comment();
         if (!RestorePlan.hasAllChanges(metadata)) {
             comment = deletions.appendSuffix(comment);
         } else if (!deletions.isEmpty()) {

@@ -261,6 +261,21 @@ class RestoreTest {
     }
 
     @Test
+    void restoresSavedMarkerAsAbandoned() {
+        setComment(SimulatedCluster.TABLES.getFirst(), "incomplete restore of snapshot 0, table 3");
+
+        RestoreProgress progress = new SnapshotDriver(scenario, saver).beginRestore();
+        scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
+
+        assertThat(saver.getMetadata()
+                        .getTable(KEYSPACE, FIRST_RESTORED_TABLE)
+                        .options()
+                        .comment())
+                .isEqualTo(RestoreMarker.ABANDONED_COMMENT);
+        assertThat(progress.warnings()).singleElement().asString().contains("may lack rows");
+    }
+
+    @Test
     void continuesInterruptedCompletionOnlyForTheSameTables() {
         var driver = new SnapshotDriver(scenario, saver);
         var comments = new ArrayList<String>();
