@@ -10,6 +10,7 @@ import static dev.tutti.storage.TestMutations.createMutation;
 import static dev.tutti.storage.TestMutations.createRowKey;
 import static dev.tutti.storage.TestMutations.createSlice;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
@@ -19,6 +20,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowMerger;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -121,6 +123,36 @@ class FullDiskRecoveryTest {
         fixture.write(laterExpiry);
         fixture.await(fixture.engine.compact());
         assertThat(fixture.scanAll().get(KEY)).isEqualTo(laterExpiry.rows());
+    }
+
+    @Test
+    void dropsExpiredValuesOnFullDiskBesideDamagedFile() {
+        fixture.writeFile(IntStream.range(0, ROW_COUNT)
+                .mapToObj(index -> new Mutation(
+                        createKey(index),
+                        createExpiringInsert(EXPIRY_SECONDS, createValue()).rows()))
+                .toList());
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        List<Path> baseFiles = fixture.listFiles("data-");
+        fixture.writeFile(IntStream.range(0, 200)
+                .mapToObj(index -> createInsert(createKey(ROW_COUNT + index), 0, 10))
+                .toList());
+        Path damagedFile = fixture.listFiles("data-").stream()
+                .filter(file -> !baseFiles.contains(file))
+                .findFirst()
+                .orElseThrow();
+        fixture.disk.flipBit(damagedFile, 10);
+        assertThatThrownBy(fixture::scanAll).isInstanceOf(StorageException.class);
+        fillDisk(0);
+        fillDisk(1 << 20);
+        assertThat(fixture.engine.isDiskFull()).isTrue();
+
+        fixture.policy = createPolicy(RetentionPolicy.NONE, EXPIRY_MICROS);
+        fixture.simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(fixture.engine.isDiskFull()).isFalse();
+        assertThat(fixture.listFiles("data-")).contains(damagedFile);
     }
 
     @Test

@@ -72,6 +72,7 @@ final class SpaceSurvey {
     List<Proposal> listProposals() {
         for (KeySpan span : BaseSpans.divideKeys(input.files(), fileBytes, rangeCount)) {
             List<FileSlice> slices = input.files().select(span).stream()
+                    .filter(source -> !isIgnored(source))
                     .map(source -> FileSlice.estimate(source, span, input.retention()))
                     .filter(slice -> slice.bytes() > 0)
                     .toList();
@@ -193,6 +194,14 @@ final class SpaceSurvey {
                 source.isWhole() ? 0 : replacedUrgency >= 1 ? replacedUrgency : replacedUrgency * MIN_GARBAGE_SHARE);
         cleanups.add(new Proposal(
                 new Compaction("rewrite", List.of(source), KeySpan.ALL, source.getRunId(), false), urgency));
+    }
+
+    /**
+     * A damaged file is unavailable until a rebuild that needs space, so it must not delay the purge of the others. {@link
+     * ShadowedDataProbe} keeps the tombstones that may cover its rows.
+     */
+    private boolean isIgnored(LiveFile source) {
+        return input.space().isScarce() && source.hasRecoverableBlocks() && !isAvailable(source);
     }
 
     private boolean isAvailable(LiveFile source) {
