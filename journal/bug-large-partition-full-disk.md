@@ -13,4 +13,7 @@ its output, less the inputs that it has deleted, exceeds that. Steps commit as b
 
 **Cost.** A full disk writes output that it may discard. The rows that remain of one partition must fit the budget, about 100 MiB with the default reserve.
 
+**Still open.** Larger remainders need steps that end within a partition and free the start of an input. Files are deleted only whole, and the manifest hides spans only by token,
+so both formats would have to change beyond what commit b18cc03 can open. This was judged from the formats, and not built.
+
 **Test.** `FullDiskRecoveryTest.compactsLargePartitionOnFullDiskIfItsRemainingRowsFit`.

@@ -9,9 +9,11 @@ size, and its slices did not count deleted rows. Either could outlast its timeou
 
 **Fix.** A scan passes discarded blocks and segments by their index entries. `verify` counts skipped rows in its slices, and ends a page with the partition that reaches 64 MiB.
 
+Scans also pass the deleted elements of a collection by the index, as reads do, if their file has no later timestamp in that table.
+
 **Cost.** One round trip per 64 MiB that `verify` scans.
 
-**Still open.** `verify` scans one partition in one request, with a timeout of ten minutes. The deleted elements of one collection are skipped in one move until compaction
+**Still open.** `verify` scans one partition in one request, with a timeout of ten minutes. In other files, the deleted elements of one collection are skipped in one move until compaction
 removes them, since a pause within a row would change the fragments that replicas compare.
 
-**Tests.** `BlockAccessTest.scansNoBlockOfDiscardedRows` and `DigestScanTest`.
+**Tests.** `BlockAccessTest.scansNoBlockOfDiscardedRows`, `LargeRowTest.scansFewBlocksOfDeletedElements` and `DigestScanTest`.

@@ -13,6 +13,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
+import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,24 @@ class LargeRowTest {
         }));
 
         assertReadOfFewBlocks(EngineFixture.createFullRead(KEY));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scansFewBlocksOfDeletedElements(boolean deletesRow) throws StorageException {
+        write(TestMutations.createInsert(KEY, 2, 1));
+        fixture.await(fixture.engine.flush());
+        fixture.await(fixture.engine.compact());
+        write(createMutation(KEY, createRowKey(1), 2, writer -> {
+            writer.writeTombstone(deletesRow ? Atoms.ROW_TOMBSTONE_COLUMN : COLLECTION_COLUMN_ID, null, 2);
+            writer.writeTombstone(TITLE_COLUMN_ID + 1, null, 2);
+        }));
+
+        assertThat(fixture.scanAll().values())
+                .containsExactly(model.read(EngineFixture.createFullRead(KEY)).rows());
+
+        fixture.simulation.runFor(Duration.ofMillis(1));
+        assertThat(fixture.engine.getStatistics().scannedBlockCount()).isBetween(1L, (long) MAX_PART_BLOCK_COUNT);
     }
 
     @Test

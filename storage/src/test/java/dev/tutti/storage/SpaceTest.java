@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +76,27 @@ class SpaceTest {
 
     private long getCompactedBytes() {
         return fixture.engine.getStatistics().compactedBytes();
+    }
+
+    @Test
+    void endsNoFileEarlyForLargeValueThatLiesAhead() {
+        load(TABLE_ID, PARTITION_COUNT / 4);
+        fixture.await(fixture.engine.compact());
+        int fileCount = fixture.listFiles("data-").size();
+        var value = new byte[100 * VALUE_BYTES];
+        random.nextBytes(value);
+        PartitionKey lastKey = IntStream.range(0, PARTITION_COUNT / 4)
+                .mapToObj(partition -> createKey(TABLE_ID, partition))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        fixture.compactionGate = new CompletableFuture<>();
+        fixture.writeFile(List.of(createInsert(lastKey, 0, ++time, value)));
+
+        CompletableFuture<Void> compaction = fixture.engine.compact();
+        fixture.compactionGate.complete(null);
+        fixture.await(compaction);
+
+        assertThat(fixture.listFiles("data-")).hasSizeLessThan(2 * fileCount);
     }
 
     @Test

@@ -294,7 +294,8 @@ public final class Compactor {
                     key -> cutter.findEnd(
                             key,
                             Math.max(
-                                    outputBytes.getAsLong(), LayerScan.sumReadBytes(scans) / MAX_READ_FILES_PER_STEP)));
+                                    outputBytes.getAsLong(),
+                                    LayerScan.sumPassedBytes(scans) / MAX_READ_FILES_PER_STEP)));
         }
 
         /** Divides what remains into files of equal size, so that the last one is not tiny. */

@@ -31,7 +31,11 @@ final class BlockReader {
     private long storedFileId = NONE;
     private long storedOffset;
     private long blockCount;
-    private long readBytes;
+
+    /** Has one writer at a time. */
+    private volatile long readBytes;
+
+    private long passedBytes;
 
     /** @param loopCache the cache of the loop on which this reader runs; null if it runs elsewhere and may block */
     BlockReader(@Nullable BlockCache loopCache, MergeMemory memory) {
@@ -132,7 +136,8 @@ final class BlockReader {
         contentFileId = file.getId();
         contentOffset = offset;
         blockCount++;
-        readBytes += index.getBlockLength(entry);
+        passedBytes = readBytes;
+        readBytes = passedBytes + index.getBlockLength(entry);
         return content;
     }
 
@@ -207,5 +212,10 @@ final class BlockReader {
 
     long getReadBytes() {
         return readBytes;
+    }
+
+    /** Like {@link #getReadBytes}, without the current block. */
+    long getPassedBytes() {
+        return passedBytes;
     }
 }

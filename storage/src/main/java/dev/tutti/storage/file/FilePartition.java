@@ -132,12 +132,7 @@ public final class FilePartition implements RowChunks {
 
     @Override
     public long getMaxTimestamp() {
-        for (FileSummary.TableSummary table : source.file().getSummary().tables()) {
-            if (table.tableId() == key.tableId()) {
-                return table.getMaxTimestamp();
-            }
-        }
-        return Long.MAX_VALUE;
+        return source.file().getSummary().findMaxTimestamp(key.tableId());
     }
 
     private void moveToSegment(int newSegment) {

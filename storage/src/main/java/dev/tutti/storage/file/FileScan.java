@@ -1,5 +1,6 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.rows.KeySelection;
@@ -87,6 +88,31 @@ final class FileScan implements PartitionIterator {
     @Override
     public RowCursor getRow() {
         return row;
+    }
+
+    @Override
+    public long getMaxTimestamp() {
+        return source.file()
+                .getSummary()
+                .findMaxTimestamp(Objects.requireNonNull(key).tableId());
+    }
+
+    @Override
+    public void skipColumns(int minColumnId) {
+        PartitionKey partitionKey = Objects.requireNonNull(key);
+        BlockIndex segmentIndex = Objects.requireNonNull(index);
+        byte[] rowKey = row.copyKey();
+        int nextEntry = segmentIndex.findCeiling(partitionKey, rowKey, minColumnId);
+        if (nextEntry <= entry) {
+            return;
+        }
+        // The current block ends within the skipped columns.
+        row.reset(Bytes.EMPTY);
+        entry = nextEntry - 1;
+        if (nextEntry == segmentIndex.getEntryCount()) {
+            segment =
+                    Math.max(segment, reader.getRoot(source.file()).findCeiling(partitionKey, rowKey, minColumnId) - 1);
+        }
     }
 
     /** @param skippedKey a partition whose further blocks need not be read */

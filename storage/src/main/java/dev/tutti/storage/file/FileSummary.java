@@ -103,4 +103,14 @@ public record FileSummary(
             return time >= maxTime ? 1 : (1.0 + time - minTime) / (1.0 + maxTime - minTime);
         }
     }
+
+    /** Returns an upper bound of the table's timestamps. */
+    long findMaxTimestamp(int tableId) {
+        for (TableSummary table : tables) {
+            if (table.tableId() == tableId) {
+                return table.getMaxTimestamp();
+            }
+        }
+        return Long.MAX_VALUE;
+    }
 }

@@ -8,6 +8,7 @@ import dev.tutti.storage.rows.PartitionIterator;
 import dev.tutti.storage.rows.RowIterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Scans the files of one layer of a {@link FileSet}, one after another. Methods throw as {@link FileScan}'s do. */
@@ -64,6 +65,16 @@ public final class LayerScan implements PartitionIterator {
     }
 
     @Override
+    public long getMaxTimestamp() {
+        return Objects.requireNonNull(scan, "scan is not on a partition").getMaxTimestamp();
+    }
+
+    @Override
+    public void skipColumns(int minColumnId) {
+        Objects.requireNonNull(scan, "scan is not on a partition").skipColumns(minColumnId);
+    }
+
+    @Override
     public @Nullable DetachedValue getDetachedValue() {
         return reader.getDetachedValue();
     }
@@ -74,10 +85,19 @@ public final class LayerScan implements PartitionIterator {
 
     /** Returns the stored size of the data blocks that scans have read. */
     public static long sumReadBytes(List<LayerScan> scans) {
-        long readBytes = 0;
+        return sumBytes(scans, BlockReader::getReadBytes);
+    }
+
+    /** Like {@link #sumReadBytes}, without each scan's current block, which may lie far ahead of a merge. */
+    public static long sumPassedBytes(List<LayerScan> scans) {
+        return sumBytes(scans, BlockReader::getPassedBytes);
+    }
+
+    private static long sumBytes(List<LayerScan> scans, ToLongFunction<BlockReader> getBytes) {
+        long byteCount = 0;
         for (int index = 0; index < scans.size(); index++) {
-            readBytes += scans.get(index).reader.getReadBytes();
+            byteCount += getBytes.applyAsLong(scans.get(index).reader);
         }
-        return readBytes;
+        return byteCount;
     }
 }
