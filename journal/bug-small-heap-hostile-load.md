@@ -1,10 +1,35 @@
-# Large values on a small heap: still open, not reproduced
+# Large values stopped a node with a small heap
 
-**Found by** a model's reading of [the memory budget](memory-budget.md).
+**Found by** a model's reading of [the memory budget](memory-budget.md), and shown by a model-run test on three real nodes with 512 MiB and one shard each.
 
-**Cause.** A reservation above its pool runs alone, so those of all pools together can exceed 512 MiB. A scan also retains flushed memtables without reserving them.
+**How it showed.** Through each node, clients wrote values of 15 MiB to two columns of four rows, updated a small column at ONE, and read those rows at QUORUM or `ALL`.
+One node was paused for 6 s in every 18. All shared three cores, so most of the reads failed with every build.
 
-**Attempts to show it.** `tutti bench hostile` against three nodes with 512 MiB and one shard each. They shared three cores with the client, and at times with builds, so many hostile requests timed out.
+| Build | Runs of 150 s that ended in `OutOfMemoryError` | Live at the exit |
+|---|---|---|
+| Commit 61a81f0f | 4 of 5, after 31 to 84 s | 322 to 449 MiB |
+| Without the stale references | 2 of 2 | 423 and 449 MiB |
+| With `OverdraftLimiter` too | 0 of 4 | |
+
+**Cause.** A reservation above its pool ran alone only within that pool. A read, both ends of transfers and a compaction each held four to eight copies of a value.
+Up to 120 MiB more was reserved by nothing: finished reads that a local read or a waiting merge retained, the last write in the cache's splice, the hints' merger and
+the coordinator's message buffer, and flushed memtables under scans.
+
+**Fix.** Two pools at a time may be far above their size, and more only within a total. One would deadlock, since a coordinator needs its replicas, a source its target, and a
+target compaction. Two suffice for each of these, and every other wait of a holder has a timeout; a merge of answers and a compilation got one. The stale
+references are dropped, a merge that equals an answer shares its bytes, and a scan reserves each memtable's large value.
+
+**Cost.** At 512 MiB, a read of a value above about 8 MiB fails if transfers or compactions of such values occupy both turns for seconds, and those wait for each other.
+The shared parts of all pools have one lock. A write above 16 KiB always evicts its partition from the cache of small partitions.
+
+**Still open.** This is no proof of a bound. Messages between nodes are limited per connection, and scans retain memtables of small values without reserving them.
+Reserving those would make ordinary transfers take turns on every heap, and no run has failed for them.
+
+**Tests.** `OverdraftLimiterTest`, `LargeValueRetentionTest` and `LargeReadTest.stopsWaitingForMergeMemoryAtTheTimeout`. `StorageKnownIssuesTest.reservesMemtableThatScanRetains` is an expected failure.
+
+## Earlier attempts to show it
+
+`tutti bench hostile` against three nodes with 512 MiB and one shard each. They shared three cores with the client, and at times with builds, so many hostile requests timed out.
 
 | Seed | Minutes of combinations | Cases | Exits, wrong answers | Bystander: succeeded, timed out |
 |---|---|---|---|---|
@@ -14,11 +39,3 @@
 | 55 | 2 | All | 0 | Passed |
 
 The 406 `WriteFailure`s that [seed 17 once gave](merge-memory.md) did not recur.
-
-**Why it stays.** One oversize reservation per node would deadlock, since a transfer waits for compaction and a coordinator for its replicas. A fix needs values
-that are split like rows, which changes every format.
-
-**Space after the load.** Seed 55 left 757 MiB of sorted files on a node. `tutti compact` reduced them to 427 MiB in 77 s, and was running in 7 of 18 stack samples.
-Seed 54 left 2,241 MiB, of which 284 MiB went in four idle minutes; its `compact` had not finished after 180 s. That fits a paced compaction that lags, but does not prove it.
-
-**Test.** `StorageKnownIssuesTest.keepsReservationsWithinSmallHeap`, an expected failure of the arithmetic alone.

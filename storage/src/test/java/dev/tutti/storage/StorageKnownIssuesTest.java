@@ -16,12 +16,8 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowKeys;
-import dev.tutti.core.memory.MemoryAccount;
-import dev.tutti.core.memory.MemoryBudget;
-import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -37,19 +33,18 @@ class StorageKnownIssuesTest {
 
     private final SplittableRandom random = new SplittableRandom(1);
 
-    /** Each stage holds about five copies of a value of 15 MiB. */
     @Test
-    @ExpectedFailure("bytes reserved")
-    void keepsReservationsWithinSmallHeap() {
-        long heapBytes = 512 << 20;
-        MemoryAccount account = new MemoryBudget(heapBytes / 4, 1).openAccount(Runnable::run);
-        long reservationBytes = 75 << 20;
+    @ExpectedFailure("estimated bytes")
+    void reservesMemtableThatScanRetains() {
+        var fixture = new EngineFixture(1, LARGE_SETTINGS);
+        IntStream.range(0, 64).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
 
-        long grantedCount = EnumSet.complementOf(EnumSet.of(MemoryPool.LOGIN)).stream()
-                .filter(pool -> account.createReservation(pool).tryResize(reservationBytes))
-                .count();
+        try (PartitionScanner scanner =
+                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+            fixture.await(fixture.engine.flush());
 
-        assertThat(grantedCount * reservationBytes).as("bytes reserved").isLessThan(heapBytes);
+            assertThat(scanner.estimateMemoryBytes()).as("estimated bytes").isGreaterThan(4 << 20);
+        }
     }
 
     @Test
@@ -103,6 +98,8 @@ class StorageKnownIssuesTest {
     void boundsMoveOfScannerOverDeletedElements() throws StorageException {
         var fixture = new EngineFixture(1, EngineFixture.createManualFlushSettings());
         fixture.compactionGate = new CompletableFuture<>();
+        // The file's greatest timestamp is above that of the delete.
+        fixture.write(createInsert(KEY, 1, 30));
         fixture.writeFile(IntStream.range(0, 1_000)
                 .mapToObj(index -> createElement(index, createValue()))
                 .toList());

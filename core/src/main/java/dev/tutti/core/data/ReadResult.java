@@ -24,7 +24,7 @@ public record ReadResult(
         byte[] rows, byte @Nullable [] boundary, boolean isAtWorkLimit, long omittedHash, int oversizeBytes) {
     public static final ReadResult EMPTY = new ReadResult(Bytes.EMPTY, null);
 
-    /** Stands for a result that no reservation allows. */
+    /** Stands for a result whose range tombstones no reservation allows. */
     public static final ReadResult TOO_LARGE =
             new ReadResult(Bytes.EMPTY, null, false, 0, ReadResultBuilder.MAX_ANSWER_BYTES + 1);
 

@@ -8,6 +8,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants bytes in the order of the requests, except that the smallest ones pass the oldest by up to half of its size in
@@ -29,26 +30,37 @@ final class ByteSemaphore {
     private final NavigableSet<Waiter> waitersBySize =
             new TreeSet<>(Comparator.comparingLong(Waiter::byteCount).thenComparing(waiters::get));
     private final LongConsumer overdraftListener;
+    private final @Nullable OverdraftLimiter limiter;
     private long usedBytes;
     private long nextSequence;
 
     /** The bytes that were granted ahead of the oldest waiter since it became the oldest. */
     private long bypassBytes;
 
-    /** @param overdraftListener receives each change of the bytes that are in use beyond capacityBytes */
-    ByteSemaphore(long capacityBytes, LongConsumer overdraftListener) {
+    /**
+     * @param overdraftListener receives each change of the bytes that are in use beyond capacityBytes
+     * @param limiter if not null, must also admit each grant
+     */
+    ByteSemaphore(long capacityBytes, LongConsumer overdraftListener, @Nullable OverdraftLimiter limiter) {
+        this.limiter = limiter;
         this.overdraftListener = overdraftListener;
         this.capacityBytes = capacityBytes;
     }
 
     /** Returns whether the size was changed. A holder may grow ahead of the waiters, since they wait for it to finish. */
     boolean resize(long heldBytes, long newBytes, boolean isForced) {
-        if (!isForced && ((heldBytes == 0 && !waiters.isEmpty()) || !fits(heldBytes, newBytes))) {
+        if (!isForced && !mayGrow(heldBytes, newBytes)) {
             return false;
         }
         addUsedBytes(newBytes - heldBytes);
         grantWaiters();
         return true;
+    }
+
+    private boolean mayGrow(long heldBytes, long newBytes) {
+        return (heldBytes > 0 || waiters.isEmpty())
+                && fits(heldBytes, newBytes)
+                && (limiter == null || limiter.admitsGrowth(this, newBytes - heldBytes));
     }
 
     void enqueue(Waiter waiter) {
@@ -68,19 +80,32 @@ final class ByteSemaphore {
     }
 
     private void grantWaiters() {
-        while (!waiters.isEmpty()) {
-            Waiter oldest = waiters.firstEntry().getKey();
-            Waiter smallest = waitersBySize.first();
-            Waiter waiter =
-                    bypassBytes + smallest.byteCount() <= oldest.byteCount() / BYPASS_DIVISOR ? smallest : oldest;
-            if (!fits(0, waiter.byteCount())) {
-                return;
-            }
-            bypassBytes += waiter.byteCount();
-            removeWaiter(waiter);
-            addUsedBytes(waiter.byteCount());
-            waiter.executor().execute(() -> waiter.future().complete(null));
+        if (limiter != null) {
+            limiter.grantWaiters(this);
+            return;
         }
+        for (Waiter waiter = findFittingWaiter(); waiter != null; waiter = findFittingWaiter()) {
+            grantWaiter(waiter);
+        }
+    }
+
+    /** Returns the waiter whose turn it is, or null if there is none or it does not fit. */
+    @Nullable
+    Waiter findFittingWaiter() {
+        if (waiters.isEmpty()) {
+            return null;
+        }
+        Waiter oldest = waiters.firstEntry().getKey();
+        Waiter smallest = waitersBySize.first();
+        Waiter waiter = bypassBytes + smallest.byteCount() <= oldest.byteCount() / BYPASS_DIVISOR ? smallest : oldest;
+        return fits(0, waiter.byteCount()) ? waiter : null;
+    }
+
+    void grantWaiter(Waiter waiter) {
+        bypassBytes += waiter.byteCount();
+        removeWaiter(waiter);
+        addUsedBytes(waiter.byteCount());
+        waiter.executor().execute(() -> waiter.future().complete(null));
     }
 
     private void removeWaiter(Waiter waiter) {
@@ -108,6 +133,11 @@ final class ByteSemaphore {
 
     long getCapacityBytes() {
         return capacityBytes;
+    }
+
+    /** Returns the bytes in use less the capacity, which may be negative. */
+    long getExcessBytes() {
+        return usedBytes - capacityBytes;
     }
 
     long getUsedBytes() {

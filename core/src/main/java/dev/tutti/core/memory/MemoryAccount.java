@@ -21,7 +21,8 @@ public final class MemoryAccount {
 
     /** Returns an empty reservation. */
     public Reservation createReservation(MemoryPool pool) {
-        return new Reservation(loop, pool.maxLocalBytes, localParts[pool.ordinal()], sharedParts[pool.ordinal()]);
+        return new Reservation(
+                loop, pool.maxLocalBytes, localParts[pool.ordinal()], sharedParts[pool.ordinal()], sharedParts);
     }
 
     /**
@@ -49,7 +50,7 @@ public final class MemoryAccount {
     /** Returns what is reserved in this loop's part of pool and in the shared part. */
     public long getReservedBytes(MemoryPool pool) {
         ByteSemaphore shared = sharedParts[pool.ordinal()];
-        synchronized (shared) {
+        synchronized (sharedParts) {
             return localParts[pool.ordinal()].getUsedBytes() + shared.getUsedBytes();
         }
     }
@@ -57,7 +58,7 @@ public final class MemoryAccount {
     /** Returns whether work on any loop waits for the shared part of pool. */
     public boolean hasSharedWaiters(MemoryPool pool) {
         ByteSemaphore shared = sharedParts[pool.ordinal()];
-        synchronized (shared) {
+        synchronized (sharedParts) {
             return shared.hasWaiters();
         }
     }

@@ -3,6 +3,7 @@ package dev.tutti.core.memory;
 /**
  * The parts of a node's {@link MemoryBudget}. Work that holds memory waits only for a later pool, on its own node or
  * another, so no cycle of waits can form. A read repair, which holds SCRATCH on two nodes, waits with a timeout.
+ * So does work that holds RESULT, REPLICA or TRANSFER_SOURCE, since the {@link OverdraftLimiter} may make it wait for any pool.
  */
 public enum MemoryPool {
     /** Incomplete frames of connections that have not logged in. It is never waited for. */
@@ -30,6 +31,11 @@ public enum MemoryPool {
     MemoryPool(int budgetPercent, int maxLocalBytes) {
         this.budgetPercent = budgetPercent;
         this.maxLocalBytes = maxLocalBytes;
+    }
+
+    /** Returns whether an oversize reservation is about one message, and so needs no {@link OverdraftLimiter}. */
+    boolean holdsOnlyMessages() {
+        return this == LOGIN || this == REQUEST || this == REPLICA;
     }
 
     /** Returns the size up to which a reservation never waits behind a larger one. */

@@ -10,6 +10,10 @@ public final class Reservation {
     private final int maxLocalBytes;
     private final ByteSemaphore localPart;
     private final ByteSemaphore sharedPart;
+
+    /** Guards sharedPart. */
+    private final Object lock;
+
     private long byteCount;
 
     /** Whether localPart holds byteCount. A small reservation takes from sharedPart if localPart is full. */
@@ -18,7 +22,8 @@ public final class Reservation {
     /** Set from the start of a wait until its future has completed. */
     private ByteSemaphore.@Nullable Waiter waiter;
 
-    Reservation(Executor loop, int maxLocalBytes, ByteSemaphore localPart, ByteSemaphore sharedPart) {
+    Reservation(Executor loop, int maxLocalBytes, ByteSemaphore localPart, ByteSemaphore sharedPart, Object lock) {
+        this.lock = lock;
         this.loop = loop;
         this.maxLocalBytes = maxLocalBytes;
         this.localPart = localPart;
@@ -52,7 +57,7 @@ public final class Reservation {
         var queued = new ByteSemaphore.Waiter(newByteCount, loop, new CompletableFuture<>());
         waiter = queued;
         ByteSemaphore part = getPart(newByteCount);
-        synchronized (part) {
+        synchronized (lock) {
             part.enqueue(queued);
         }
         return queued.future().thenRun(() -> {
@@ -76,7 +81,7 @@ public final class Reservation {
         }
         waiter = null;
         ByteSemaphore part = getPart(queued.byteCount());
-        synchronized (part) {
+        synchronized (lock) {
             part.cancel(queued);
         }
         queued.future().cancel(false);
@@ -110,7 +115,7 @@ public final class Reservation {
         if (isLocalPart) {
             return localPart.resize(heldBytes, newBytes, isForced);
         }
-        synchronized (sharedPart) {
+        synchronized (lock) {
             return sharedPart.resize(heldBytes, newBytes, isForced);
         }
     }

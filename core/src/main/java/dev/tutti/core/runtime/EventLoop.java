@@ -1,10 +1,12 @@
 package dev.tutti.core.runtime;
 
 import dev.tutti.core.memory.MemoryAccount;
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -69,6 +71,19 @@ public interface EventLoop extends Executor {
             timeout.cancel();
             return cancellation == null;
         });
+    }
+
+    /** Like {@link MemoryAccount#callReserved}, but calls timeoutHandler instead of work after a wait of timeoutNanos. */
+    default <T> CompletableFuture<T> callReservedWithin(
+            MemoryPool pool,
+            long byteCount,
+            long timeoutNanos,
+            Supplier<CompletableFuture<T>> work,
+            Supplier<CompletableFuture<T>> timeoutHandler) {
+        Reservation reservation = getMemory().createReservation(pool);
+        return reserveWithin(reservation, byteCount, timeoutNanos)
+                .thenCompose(isReserved -> isReserved ? work.get() : timeoutHandler.get())
+                .whenComplete((_, _) -> reservation.release());
     }
 
     /** Returns a future that completes on this loop after delayNanos. */

@@ -24,6 +24,7 @@ import dev.tutti.cql.write.BatchPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class StatementHandler {
     /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
     private static final int MAX_INLINE_TEXT_LENGTH = 4_096;
+
+    /** A compilation that has waited this long for memory is refused. */
+    private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int LOGGED_BATCH = 0;
     private static final int UNLOGGED_BATCH = 1;
@@ -131,15 +135,16 @@ final class StatementHandler {
             continuation.accept(compilation.get());
         } else {
             EventLoop loop = request.getShard().getLoop();
+            long byteCount = StatementParser.estimateMemoryBytes(textLength);
             request.continueAfter(
-                    loop.getMemory()
-                            .callReserved(
-                                    MemoryPool.SCRATCH,
-                                    StatementParser.estimateMemoryBytes(textLength),
-                                    () -> request.getSession().isClosed()
-                                            ? CompletableFuture.failedFuture(Session.createClosedError())
-                                            : loop.submitBlocking(
-                                                    WorkClass.BACKGROUND, () -> compileOnWorker(compilation))),
+                    loop.callReservedWithin(
+                            MemoryPool.SCRATCH,
+                            byteCount,
+                            MEMORY_TIMEOUT_NANOS,
+                            () -> request.getSession().isClosed()
+                                    ? CompletableFuture.failedFuture(Session.createClosedError())
+                                    : loop.submitBlocking(WorkClass.BACKGROUND, () -> compileOnWorker(compilation)),
+                            () -> CompletableFuture.failedFuture(CqlException.outOfMemory(byteCount))),
                     continuation);
         }
     }

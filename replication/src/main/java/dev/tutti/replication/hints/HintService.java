@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.core.memory.Reusable;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
@@ -52,7 +53,7 @@ public final class HintService {
     private final long maxOutageNanos;
 
     private final Map<Endpoint, Delivery> deliveries = new HashMap<>();
-    private final RowMerger merger = new RowMerger();
+    private final Reusable<RowMerger> merger = new Reusable<>(RowMerger::new);
     private final long[] missedCounts = new long[HintCause.values().length];
     private long storedBytes;
     private long deliveredCount;
@@ -153,7 +154,7 @@ public final class HintService {
 
         void add(Mutation mutation) {
             long previousBytes = queue.getSizeBytes();
-            if (isAbandoned || !queue.add(mutation, merger)) {
+            if (isAbandoned || !queue.add(mutation, merger.get())) {
                 droppedCount++;
             }
             storedBytes += queue.getSizeBytes() - previousBytes;

@@ -265,7 +265,10 @@ public final class Replica {
                 return;
             }
             if (result.getSizeBytes() > ReadResultBuilder.MAX_ANSWER_BYTES) {
-                responder.respond(ReplicaStatus.TOO_LARGE, 0);
+                // The coordinator learns only from replicas which range tombstones a read may omit.
+                responder.respond(
+                        ReplicaStatus.TOO_LARGE,
+                        result.equals(ReadResult.TOO_LARGE) ? watermark : Convergence.NO_WATERMARK);
             } else if (result.oversizeBytes() == 0 && isExpected(result)) {
                 // An oversize result has no rows, and would pass for an empty one.
                 responder.respond(ReplicaStatus.SAME_HASH, watermark);

@@ -3,6 +3,7 @@ package dev.tutti.replication.request;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.function.Predicate;
@@ -124,6 +125,13 @@ abstract class Attempt implements ReplicaResponder {
         ByteWriter message = coordinator.message.clear().writeLong(id).writeByte(slot);
         route.fence.writeTo(message);
         return message;
+    }
+
+    /** Sends and clears the buffer of {@link #beginMessage}, and returns whether the transport took it. */
+    final boolean sendMessage(int slot, MessageType type) {
+        boolean isSent = coordinator.shard.transport().send(route.peers[slot].endpoint, type, coordinator.message);
+        coordinator.message.clear();
+        return isSent;
     }
 
     final void recordRefusal(int slot, ReplicaStatus status) {

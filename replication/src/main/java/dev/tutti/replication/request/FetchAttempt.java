@@ -96,10 +96,17 @@ final class FetchAttempt extends ReadAttempt {
         }
         read.enforceDeadline();
         EventLoop loop = coordinator.shard.loop();
-        loop.requireSuccess(loop.getMemory().callReserved(MemoryPool.SCRATCH, MERGE_COPY_COUNT * answerBytes, () -> {
-            mergeAnswers(new Reconciler(), received, coordinator.shard.getMonotonicNanos());
-            return CompletableFuture.completedFuture(received.size());
-        }));
+        // The wait ends at the deadline, since the answers are reserved only until then.
+        long timeoutNanos = Math.max(0, startNanos + coordinator.timeoutNanos - nowNanos);
+        loop.requireSuccess(loop.callReservedWithin(
+                MemoryPool.SCRATCH,
+                MERGE_COPY_COUNT * answerBytes,
+                timeoutNanos,
+                () -> {
+                    mergeAnswers(new Reconciler(), received, coordinator.shard.getMonotonicNanos());
+                    return CompletableFuture.completedFuture(true);
+                },
+                () -> CompletableFuture.completedFuture(false)));
     }
 
     private void mergeAnswers(Reconciler reconciler, List<ReadResult> received, long nowNanos) {

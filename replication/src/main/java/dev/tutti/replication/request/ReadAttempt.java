@@ -1,12 +1,12 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaStatus;
 
 /** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
@@ -70,6 +70,16 @@ abstract class ReadAttempt extends Attempt {
             case EXCEEDS_RESERVATION -> {
                 deactivate();
                 read.fail(new RequestFailure.ExceedsReservation((int) detail));
+            }
+            case TOO_LARGE -> {
+                if (detail > command.repairedStamp() && !route.isMoving) {
+                    read.recordWatermark(route, detail);
+                    recordRefusal(slot, status);
+                    deactivate();
+                    read.retry(new RequestFailure.Invalid(describeFailure().message()));
+                } else {
+                    handleRefusal(slot, status);
+                }
             }
             default -> handleRefusal(slot, status);
         }
@@ -191,6 +201,16 @@ abstract class ReadAttempt extends Attempt {
                 : rank;
     }
 
+    /** A local read may outlast the attempt, and must not retain the other answers. */
+    private static ReplicaResponder createLocalResponder(AttemptTable attempts, long id) {
+        return (status, detail, result) -> {
+            Attempt attempt = attempts.get(id);
+            if (attempt != null) {
+                attempt.respond(status, detail, result);
+            }
+        };
+    }
+
     private void ask(int slot, long nowNanos) {
         awaitedMask |= 1 << slot;
         slowMask &= ~(1 << slot);
@@ -199,13 +219,12 @@ abstract class ReadAttempt extends Attempt {
         }
         ReplicaRead replicaRead = createRead(slot, (vouchedMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_VOUCHED);
         if (slot == route.localSlot) {
-            coordinator.replica.read(route.fence, replicaRead, this);
+            coordinator.replica.read(route.fence, replicaRead, createLocalResponder(coordinator.attempts, getId()));
             return;
         }
         Peer peer = route.peers[slot];
-        ByteWriter message = beginMessage(slot);
-        replicaRead.writeTo(message);
-        if (coordinator.shard.transport().send(peer.endpoint, MessageType.READ_REQUEST, message)) {
+        replicaRead.writeTo(beginMessage(slot));
+        if (sendMessage(slot, MessageType.READ_REQUEST)) {
             peer.recordReadSent(nowNanos);
         } else {
             receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);

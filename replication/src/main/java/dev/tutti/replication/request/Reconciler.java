@@ -6,6 +6,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSubtractor;
+import java.util.Arrays;
 import java.util.List;
 
 /** Merges replicas' differing answers to one read. Reusable; not thread-safe. */
@@ -31,11 +32,17 @@ final class Reconciler {
         byte[] rows = Bytes.EMPTY;
         boolean isAtWorkLimit = false;
         for (ReadResult answer : answers) {
-            rows = merger.mergeRowLists(rows, answer.rows());
+            rows = deduplicateRows(deduplicateRows(merger.mergeRowLists(rows, answer.rows()), rows), answer.rows());
             isAtWorkLimit |= answer.isAtWorkLimit();
         }
         ReadResult merged =
                 builder.build(boundary == null ? command : command.stopAt(boundary, command.liveRowLimit()), rows);
+        merged = new ReadResult(
+                deduplicateRows(merged.rows(), rows),
+                merged.boundary(),
+                merged.isAtWorkLimit(),
+                merged.omittedHash(),
+                merged.oversizeBytes());
         if (merged.boundary() != null) {
             boundary = merged.boundary();
         }
@@ -49,6 +56,11 @@ final class Reconciler {
                 coveredCommand,
                 builder.build(coveredCommand, merged.rows()).rows(),
                 answers);
+    }
+
+    /** Returns input if output equals it, as it usually does, so that large rows are not held twice. */
+    private static byte[] deduplicateRows(byte[] output, byte[] input) {
+        return Arrays.equals(output, input) ? input : output;
     }
 
     private static Merge createMerge(

@@ -1,6 +1,5 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
@@ -42,9 +41,8 @@ final class WriteAttempt extends Attempt {
     }
 
     private boolean send(int slot) {
-        ByteWriter message = beginMessage(slot);
-        mutation.writeTo(message);
-        return coordinator.shard.transport().send(route.peers[slot].endpoint, MessageType.WRITE_REQUEST, message);
+        mutation.writeTo(beginMessage(slot));
+        return sendMessage(slot, MessageType.WRITE_REQUEST);
     }
 
     @Override

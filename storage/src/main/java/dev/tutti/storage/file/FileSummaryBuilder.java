@@ -21,7 +21,6 @@ final class FileSummaryBuilder {
 
     private static final int NO_TABLE = -1;
 
-    private final AtomCursor atom = new AtomCursor();
     private final int rangeCount;
     private final BitSet ranges = new BitSet();
     private final List<TableSummary> tables = new ArrayList<>();
@@ -71,7 +70,7 @@ final class FileSummaryBuilder {
         boolean hasTombstone = false;
         boolean hasPlainCell = false;
         int mortalAtomBytes = 0;
-        for (atom.reset(row); atom.next(); ) {
+        for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
             maxStamp = Math.max(maxStamp, atom.stamp());
             minTimestamp = Math.min(minTimestamp, atom.timestamp());
             maxTimestamp = Math.max(maxTimestamp, atom.timestamp());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.memory.Reusable;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -48,7 +49,7 @@ final class DeletionSummaryCache {
     private final LinkedHashMap<PartitionKey, List<DeletionSummary>> summariesByKey =
             new LinkedHashMap<>(16, 0.75f, true);
 
-    private final RowSplice splice = new RowSplice();
+    private final Reusable<RowSplice> splice = new Reusable<>(RowSplice::new);
     private final long capacityBytes;
     private long sizeBytes;
 
@@ -114,7 +115,7 @@ final class DeletionSummaryCache {
         if (search != null && !search.latest.isDone()) {
             search.missedBytes += mutation.rows().length;
             search.latest = search.latest.thenApply(
-                    summary -> summary == null ? null : summary.applyWrite(mutation.rows(), splice));
+                    summary -> summary == null ? null : summary.applyWrite(mutation.rows(), splice.get()));
             if (search.missedBytes > MAX_MISSED_WRITE_BYTES) {
                 search.invalidate();
             }
@@ -125,7 +126,7 @@ final class DeletionSummaryCache {
         }
         var summaries = new ArrayList<DeletionSummary>(older.size());
         for (DeletionSummary summary : older) {
-            DeletionSummary updated = summary.applyWrite(mutation.rows(), splice);
+            DeletionSummary updated = summary.applyWrite(mutation.rows(), splice.get());
             if (updated != null) {
                 summaries.add(updated);
             }

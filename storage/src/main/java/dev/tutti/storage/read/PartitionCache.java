@@ -202,6 +202,11 @@ public final class PartitionCache {
             return;
         }
         byte[] rows = mutation.rows();
+        if (rows.length > maxPartitionBytes) {
+            // The splice would copy rows, and retain both arrays.
+            remove(slot);
+            return;
+        }
         int rowsStart = getRowsStart(entry);
         int rowsEnd = getRowsEnd(entry);
         int newRowsEnd = rowsEnd + splice.prepare(entry, rowsStart, rowsEnd, rows, 0, rows.length);

@@ -206,7 +206,7 @@ final class PartitionReader {
             // A summary holds no fragments.
             headerBytes += row.isFragment() ? DeletionSummary.MAX_HEADER_BYTES + 1 : row.rowLength();
             if (!builder.addHeaderRow(row)) {
-                return builder.finish();
+                return row.keyKind() == RowKeys.RANGE_TOMBSTONE ? ReadResult.TOO_LARGE : builder.finish();
             }
             if (builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
                 // This releases them.

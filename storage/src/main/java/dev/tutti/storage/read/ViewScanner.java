@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link PartitionScanner} over a pinned view. */
 final class ViewScanner implements PartitionScanner {
+    /** The scanner retains its memtables after their flush, and each can exceed its limit by a large value. */
+    private static final int MIN_LARGE_VALUE_BYTES = 1 << 20;
+
     private final KeySelection selection;
     private final List<LayerScan> fileScans;
     private final MergedPartitions partitions;
@@ -64,7 +67,11 @@ final class ViewScanner implements PartitionScanner {
         fileScans = files.openScans(selection, minFragmentBytes);
         maxEntryBytes =
                 memtables.stream().mapToLong(Memtable::getMaxValueBytes).reduce(files.getMaxBlockBytes(), Math::max);
-        memoryBytes = files.estimateMergeBytes(minFragmentBytes, maxEntryBytes);
+        memoryBytes = files.estimateMergeBytes(minFragmentBytes, maxEntryBytes)
+                + memtables.stream()
+                        .filter(memtable -> memtable.getMaxValueBytes() >= MIN_LARGE_VALUE_BYTES)
+                        .mapToLong(Memtable::getMaxValueBytes)
+                        .sum();
         var sources = new ArrayList<PartitionIterator>(fileScans);
         memtables.forEach(memtable -> sources.add(memtable.scan(selection)));
         partitions = new MergedPartitions(sources, minFragmentBytes);

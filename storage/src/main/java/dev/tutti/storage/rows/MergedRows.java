@@ -60,6 +60,7 @@ public final class MergedRows implements RowIterator, FragmentSource {
         sourceCount = 0;
         consumedCount = 0;
         isFragmented = false;
+        row = mergedRow;
         fragmentMerger.clear();
     }
 
