@@ -98,6 +98,25 @@ class LivenessTest {
         }
     }
 
+    /** While its neighbours are paused, a node measures all other members, and afterwards never again. */
+    @Test
+    void distrustsDriftingClockDespiteSamplesOfFormerNeighbours() {
+        TestCluster cluster = TestCluster.start(7);
+        for (String rack : List.of("rack1", "rack2", "rack3")) {
+            List<Node> paused = cluster.select(node -> !node.rack.equals(rack) && !node.equals(cluster.get(0)));
+            paused.forEach(node -> node.process.pause());
+            cluster.runForSeconds(30);
+            paused.forEach(node -> node.process.resume());
+            cluster.waitUntilFormed(Duration.ofSeconds(30));
+        }
+        Node drifting = cluster.get(0);
+
+        drifting.machine.getClock().setRate(1.08, false);
+        cluster.runForSeconds(25);
+
+        assertThat(cluster.select(node -> !node.getService().isClockTrusted())).containsExactly(drifting);
+    }
+
     @Test
     void distrustsOnlyTheClockThatJumpsAndDoesSoAtOnce() {
         for (long offsetMicros : new long[] {2_000_000, -2_000_000, 1L << 50}) {

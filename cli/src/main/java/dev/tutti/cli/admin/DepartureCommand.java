@@ -17,6 +17,11 @@ import picocli.CommandLine.Option;
 abstract class DepartureCommand extends AdminCommand {
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
+    /** A departure that no status has shown after this time and this many epochs was cancelled between two polls. */
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final int CANCELLED_DEPARTURE_EPOCH_COUNT = 2;
+
     @Option(names = "--no-wait", description = "Return once the move is decided. It also continues after Ctrl-C.")
     boolean returnsEarly;
 
@@ -38,6 +43,7 @@ abstract class DepartureCommand extends AdminCommand {
             throws IOException, InterruptedException {
         ClusterStatus status = initialStatus;
         String lastProgress = "";
+        long startNanos = System.nanoTime();
         // A node may be settled only because the status precedes its departure.
         List<MemberStatus> startedNodes = List.of();
         for (List<MemberStatus> nodes = findNodes(status, addresses);
@@ -48,8 +54,11 @@ abstract class DepartureCommand extends AdminCommand {
                     throw new CommandException("the departure of " + node.address() + " was cancelled");
                 }
             }
-            startedNodes =
-                    nodes.stream().filter(node -> !Statuses.isSettled(node)).toList();
+            boolean mayBeCancelled = System.nanoTime() - startNanos > START_TIMEOUT.toNanos()
+                    && status.epoch() >= initialStatus.epoch() + CANCELLED_DEPARTURE_EPOCH_COUNT;
+            startedNodes = nodes.stream()
+                    .filter(node -> mayBeCancelled || !Statuses.isSettled(node))
+                    .toList();
             String progress = String.join("; ", StatusPrinter.describeMoves(status));
             if (!progress.isEmpty() && !progress.equals(lastProgress)) {
                 output.println("  " + progress);

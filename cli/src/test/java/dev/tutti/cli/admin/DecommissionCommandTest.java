@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,15 +64,24 @@ class DecommissionCommandTest {
         assertThat(output.toString()).contains("127.0.0.9 was cancelled");
     }
 
+    @Test
+    void failsIfDepartureIsCancelledBeforeFirstPoll() throws IOException {
+        assertThat(runCommand("NORMAL NORMAL NORMAL")).isOne();
+        assertThat(output.toString()).contains("127.0.0.2 was cancelled");
+    }
+
     /** Each of memberships answers one status request, and the last repeats. */
     private int runCommand(String... memberships) throws IOException {
         var remaining = new ArrayDeque<>(List.of(memberships));
+        var epoch = new AtomicLong();
         return MockAdminApi.runCommand(
                 Stream.concat(Stream.of("decommission"), nodeArguments.stream()).toList(),
                 path -> {
                     requestedPaths.add(path);
                     return path.equals(AdminEndpoint.STATUS.path())
-                            ? createStatus(remaining.size() > 1 ? remaining.remove() : remaining.element())
+                            ? createStatus(
+                                    remaining.size() > 1 ? remaining.remove() : remaining.element(),
+                                    epoch.incrementAndGet())
                             : Map.of();
                 },
                 output);
@@ -85,6 +95,10 @@ class DecommissionCommandTest {
     }
 
     static ClusterStatus createStatus(String memberships) {
+        return createStatus(memberships, 1);
+    }
+
+    private static ClusterStatus createStatus(String memberships, long epoch) {
         String[] states = memberships.split(" ", 0);
         List<MemberStatus> nodes = IntStream.range(0, states.length)
                 .mapToObj(index -> createMember(index + 1, states[index]))
@@ -93,7 +107,7 @@ class DecommissionCommandTest {
         var verdict = new ClusterStatus.Verdict(ClusterStatus.Severity.HEALTHY, "");
         return new ClusterStatus(
                 "127.0.0.2",
-                1,
+                epoch,
                 3,
                 verdict,
                 List.of(),

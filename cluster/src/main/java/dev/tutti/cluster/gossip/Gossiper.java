@@ -127,7 +127,9 @@ public final class Gossiper {
     private void tick() {
         table.tick();
         clockMonitor.recordTick(context.intervalNanos());
-        clockMonitor.removeSamples(nodeId -> !board.isAlive(nodeId));
+        // The sample of a former neighbour is never renewed, so it would confirm a drifting clock indefinitely.
+        List<Integer> neighbourIds = neighbours.getAllIds();
+        clockMonitor.removeSamples(nodeId -> !board.isAlive(nodeId) || !neighbourIds.contains(nodeId));
         clusterClock.tick(2 * board.getDownNodeIds().size()
                 < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
