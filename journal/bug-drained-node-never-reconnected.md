@@ -20,5 +20,5 @@ six lost a node before the fix, and none after. A session can still lose one if 
 
 **Cost.** One event per node for each new control connection. The last node's stop took 2.7 s instead of 0.6 s.
 
-**Tests.** `TopologyEventTest.tellsANewControlConnectionOfTheNodesThatReturnedBeforeIt`, `repeatsDownOnceTheNodeJsDriverHasReadTheTrueDataCenter` and
+**Tests.** `TopologyEventTest.tellsANewControlConnectionOfTheNodesThatReturnedBeforeIt`, `repeatsStatusOnceTheNodeJsDriverHasReadTheTrueDataCenter` and
 `lastNodeWaitsUntilTheNodeJsDriverHasReadTheTrueDataCenter`.

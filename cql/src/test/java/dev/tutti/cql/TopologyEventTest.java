@@ -219,20 +219,41 @@ class TopologyEventTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DOWN, 1", "SERVING, 0"})
-    void repeatsDownOnceTheNodeJsDriverHasReadTheTrueDataCenter(NodeStatus lastStatus, int expectedCount) {
+    @CsvSource({"DOWN, DOWN", "SERVING, UP"})
+    void repeatsStatusOnceTheNodeJsDriverHasReadTheTrueDataCenter(NodeStatus lastStatus, String expectedEvent) {
         TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
         announceStatus(NodeStatus.DRAINING, 2);
         receiveEvents(control);
         control.select(SELECT_PEERS);
         announceStatus(NodeStatus.DOWN, 2);
         announceStatus(lastStatus, 2);
-        receiveEvents(control);
+        assertThat(receiveEvents(control)).doesNotContain("UP /10.0.0.2:9042");
 
         control.select(SELECT_PEERS);
         node.simulation.runFor(Duration.ofSeconds(1));
 
-        assertThat(receiveEvents(control)).hasSize(expectedCount).allMatch("DOWN /10.0.0.2:9042"::equals);
+        assertThat(receiveEvents(control)).containsExactly(expectedEvent + " /10.0.0.2:9042");
+    }
+
+    @Test
+    void sendsDownForAnIgnoredNodeThatExitedWhileTheNodeJsControlConnectionMoved() {
+        TestClient control = node.open();
+        control.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+        String select = "SELECT data_center FROM system.peers WHERE peer = '10.0.0.2'";
+        announceStatus(NodeStatus.DRAINING, 2);
+        announceStatus(NodeStatus.DOWN, 2);
+
+        control.call(new Register(List.of("TOPOLOGY_CHANGE", "STATUS_CHANGE")));
+        node.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(receiveEvents(control)).contains("MOVED_NODE /10.0.0.2:9042");
+        assertThat(control.select(select)).containsExactly("'dc1-draining'");
+        node.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(receiveEvents(control)).containsExactly("DOWN /10.0.0.2:9042", "MOVED_NODE /10.0.0.2:9042");
+        assertThat(control.select(select)).containsExactly("'dc1'");
+        assertThat(register("Apache Cassandra Node.js Driver", "4.8.0").select(select))
+                .as("view of a new session")
+                .containsExactly("'dc1'");
     }
 
     @Test
@@ -242,7 +263,7 @@ class TopologyEventTest {
         receiveEvents(control);
         control.select(SELECT_PEERS);
         announceStatus(NodeStatus.DRAINING, 1);
-        receiveEvents(control);
+        assertThat(receiveEvents(control)).contains("DOWN /10.0.0.2:9042");
         assertThat(control.getConnection().isExpectedToLeave()).isTrue();
 
         control.select(SELECT_PEERS);

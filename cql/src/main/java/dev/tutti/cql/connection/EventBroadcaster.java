@@ -35,6 +35,10 @@ final class EventBroadcaster {
     private final ClusterService cluster;
     private final int localNodeId;
     private final Set<EventSubscriber> subscribers = ConcurrentHashMap.newKeySet();
+
+    /** The nodes that clients were told to leave, and that have not served since. */
+    private final Set<Integer> drainedNodeIds = ConcurrentHashMap.newKeySet();
+
     private ClusterMetadata metadata;
 
     /** The last epoch in which no range moved. */
@@ -53,6 +57,9 @@ final class EventBroadcaster {
     void subscribe(EventSubscriber subscriber) {
         if (subscribers.add(subscriber) && subscriber.ignoresDrainingNodes()) {
             subscriber.getLoop().schedule(RETURN_ANNOUNCEMENT_DELAY_NANOS, () -> announceServingNodes(subscriber));
+            subscriber.announceDrainedPeers(cluster.getMetadata().getNodes().stream()
+                    .filter(node -> node.id() != localNodeId && drainedNodeIds.contains(node.id()))
+                    .toList());
         }
         if (!drainingNodes.isEmpty()) {
             scheduleDrainAnnouncement(subscriber);
@@ -82,6 +89,9 @@ final class EventBroadcaster {
 
     /** A draining node is not announced as DOWN, because gocql would abort its requests and other drivers ignore it. */
     void handleStatusChange(int nodeId, NodeStatus status) {
+        if (status == NodeStatus.SERVING) {
+            drainedNodeIds.remove(nodeId);
+        }
         NodeInfo node = metadata.getNode(nodeId);
         if (node != null
                 && NodeRows.isAdvertised(node)
@@ -96,6 +106,7 @@ final class EventBroadcaster {
         List<NodeInfo> nodes = listNodes(NodeStatus.SERVING).isEmpty() ? List.of() : listNodes(NodeStatus.DRAINING);
         if (!nodes.equals(drainingNodes)) {
             drainingNodes = nodes;
+            nodes.forEach(node -> drainedNodeIds.add(node.id()));
             broadcast(this::scheduleDrainAnnouncement);
         }
     }

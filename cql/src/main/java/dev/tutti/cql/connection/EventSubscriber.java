@@ -13,10 +13,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.system.NodeRows;
 import dev.tutti.cql.system.RingView;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,8 +34,8 @@ final class EventSubscriber {
     /** The time for a driver's next control node to adopt the epoch. */
     private static final long RECONNECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** The time for the Node.js driver to apply the rows of the node tables. */
-    private static final long ROW_ADOPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** A connection that registers this long after STARTUP has served requests, and replaces a control connection. */
+    private static final long MIN_POOLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** With this port, an address denotes no node that a driver knows. */
     private static final int UNKNOWN_PORT = 0;
@@ -49,18 +46,14 @@ final class EventSubscriber {
     private final Runnable connectionCloser;
     private final DriverKind driver;
     private final int clientPort;
+    private final long startupNanos;
+    private final @Nullable NodeJsHostTracker nodeJsHosts;
     private final Set<EventType> types = EnumSet.noneOf(EventType.class);
 
     /** The latest change of tokens, while the Java driver may still be deferring its events. */
     private @Nullable RingDifference pendingDifference;
 
     private List<NodeInfo> announcedDrainingNodes = List.of();
-
-    /** The nodes that the Node.js driver has read in another data center, until it has applied their true one. */
-    private final Set<Integer> ignoredNodeIds = new HashSet<>();
-
-    /** By id, the nodes whose last status event was DOWN. */
-    private final Map<Integer, NodeInfo> downNodes = new HashMap<>();
 
     EventSubscriber(
             Shard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
@@ -70,7 +63,11 @@ final class EventSubscriber {
         this.responses = responses;
         this.driver = driver;
         clientPort = shard.getSettings().clientPort();
-        session.setPeerReadListener(driver == DriverKind.NODE_JS ? this::updateIgnoredNodes : this::removeAliases);
+        startupNanos = loop.getClock().getMonotonicNanos();
+        nodeJsHosts = driver == DriverKind.NODE_JS
+                ? new NodeJsHostTracker(shard, session, (event, node) -> sendNodeEvent(event, node, clientPort))
+                : null;
+        session.setPeerReadListener(nodeJsHosts == null ? this::removeAliases : nodeJsHosts::handlePeerRead);
     }
 
     EventLoop getLoop() {
@@ -92,27 +89,14 @@ final class EventSubscriber {
 
     /** Returns whether the Node.js driver has yet to learn that a drained node belongs to its data center. */
     boolean hasIgnoredNodes() {
-        return !ignoredNodeIds.isEmpty();
+        return nodeJsHosts != null && nodeJsHosts.hasIgnoredNodes();
     }
 
-    /**
-     * A Node.js driver that has lost all nodes creates a new host for its contact point, but its ring keeps the old one,
-     * which no event reaches. So the old one must be reconnecting by then. For a host that is down, the driver notices the
-     * restored data center only on a status event.
-     */
-    private void updateIgnoredNodes() {
-        Set<Integer> remoteNodeIds = session.getRingView().remoteNodeIds();
-        ignoredNodeIds.addAll(remoteNodeIds);
-        ignoredNodeIds.stream()
-                .filter(nodeId -> !remoteNodeIds.contains(nodeId))
-                .forEach(nodeId -> loop.schedule(ROW_ADOPTION_DELAY_NANOS, () -> restoreIgnoredNode(nodeId)));
-    }
-
-    private void restoreIgnoredNode(int nodeId) {
-        ignoredNodeIds.remove(nodeId);
-        NodeInfo node = downNodes.remove(nodeId);
-        if (node != null) {
-            sendNodeEvent(NodeEvent.DOWN, node, clientPort);
+    /** Takes, at registration, the peers that have not served since they drained. */
+    void announceDrainedPeers(List<NodeInfo> peers) {
+        if (nodeJsHosts != null && loop.getClock().getMonotonicNanos() - startupNanos >= MIN_POOLED_AGE_NANOS) {
+            // The response to REGISTER goes first.
+            loop.execute(() -> nodeJsHosts.addDrainedNodes(peers));
         }
     }
 
@@ -134,12 +118,11 @@ final class EventSubscriber {
     }
 
     void announceStatusChange(NodeEvent event, NodeInfo node) {
-        sendNodeEvent(event, node, clientPort);
-        if (event == NodeEvent.DOWN) {
-            downNodes.put(node.id(), node);
-        } else {
-            downNodes.remove(node.id());
+        if (nodeJsHosts != null) {
+            nodeJsHosts.announceStatus(event, node);
+            return;
         }
+        sendNodeEvent(event, node, clientPort);
         // Of the deferred events for one address, the Java driver keeps the last, so this one would cancel the removal.
         if (pendingDifference != null
                 && pendingDifference
@@ -162,7 +145,9 @@ final class EventSubscriber {
         List<NodeInfo> changedNodes = Stream.concat(previous.stream(), nodes.stream())
                 .filter(node -> previous.contains(node) != nodes.contains(node))
                 .toList();
-        if (ignoresDrainingNodes() && !changedNodes.isEmpty()) {
+        if (nodeJsHosts != null) {
+            nodeJsHosts.setDrainingNodes(nodes);
+        } else if (ignoresDrainingNodes() && !changedNodes.isEmpty()) {
             session.setRingView(session.getRingView().withRemoteNodeIds(collectIds(nodes)));
             sendNodeEvent(NodeEvent.MOVED_NODE, changedNodes.getFirst(), clientPort);
         } else if (driver.isJava()) {

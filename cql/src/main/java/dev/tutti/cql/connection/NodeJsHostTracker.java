@@ -1,0 +1,133 @@
+package dev.tutti.cql.connection;
+
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.execution.Shard;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/**
+ * Makes the Node.js driver leave each draining node, and reconnect afterwards. The driver closes the pool of a host in
+ * another data center, but opens it again only if DOWN arrived meanwhile, no UP did, and any status event follows the
+ * restored data center. See journal/bug-nodejs-empty-pool.md. Confined to the control connection's loop.
+ */
+final class NodeJsHostTracker {
+    /** The time for the driver to apply the rows of the node tables. */
+    private static final long ROW_ADOPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private enum State {
+        /** The node tables show another data center. */
+        ANNOUNCED,
+        /** The driver has applied that. */
+        IGNORED,
+        /** The node tables show the true data center again, which the driver has yet to apply. */
+        RESTORED
+    }
+
+    private static final class Host {
+        private NodeInfo node;
+        private State state = State.ANNOUNCED;
+        private NodeEvent lastStatus = NodeEvent.DOWN;
+        private boolean isDraining;
+
+        Host(NodeInfo node) {
+            this.node = node;
+        }
+    }
+
+    private final Shard shard;
+    private final Session session;
+    private final BiConsumer<NodeEvent, NodeInfo> eventSender;
+    private final Map<Integer, Host> hostById = new LinkedHashMap<>();
+
+    NodeJsHostTracker(Shard shard, Session session, BiConsumer<NodeEvent, NodeInfo> eventSender) {
+        this.shard = shard;
+        this.session = session;
+        this.eventSender = eventSender;
+    }
+
+    boolean hasIgnoredNodes() {
+        return !hostById.isEmpty();
+    }
+
+    /** Adds nodes whose pools the driver may have closed on an earlier control connection. */
+    void addDrainedNodes(List<NodeInfo> nodes) {
+        nodes.forEach(node -> hostById.putIfAbsent(node.id(), new Host(node)));
+        updateRingView();
+    }
+
+    void setDrainingNodes(List<NodeInfo> nodes) {
+        hostById.values().forEach(host -> host.isDraining = false);
+        for (NodeInfo node : nodes) {
+            Host host = hostById.computeIfAbsent(node.id(), _ -> new Host(node));
+            host.isDraining = true;
+            host.state = host.state == State.RESTORED ? State.ANNOUNCED : host.state;
+        }
+        updateRingView();
+    }
+
+    /** Sends event, except that UP waits until the driver has applied the true data center of node. */
+    void announceStatus(NodeEvent event, NodeInfo node) {
+        Host host = hostById.get(node.id());
+        if (host != null) {
+            host.node = node;
+            host.lastStatus = event;
+        }
+        if (host == null || event != NodeEvent.UP) {
+            eventSender.accept(event, node);
+        }
+    }
+
+    void handlePeerRead() {
+        var readStates = new LinkedHashMap<Host, State>();
+        hostById.values().forEach(host -> readStates.put(host, host.state));
+        if (!readStates.isEmpty()) {
+            shard.getLoop().schedule(ROW_ADOPTION_DELAY_NANOS, () -> {
+                readStates.forEach(this::recordAdoption);
+                updateRingView();
+            });
+        }
+    }
+
+    private void recordAdoption(Host host, State readState) {
+        if (host.state == readState && readState == State.ANNOUNCED) {
+            host.state = State.IGNORED;
+        } else if (host.state == readState && readState == State.RESTORED && hostById.remove(host.node.id(), host)) {
+            sendPeerStatus(host.lastStatus, host);
+        }
+    }
+
+    private void updateRingView() {
+        var remoteNodeIds = new HashSet<>(session.getRingView().remoteNodeIds());
+        NodeInfo changedNode = null;
+        for (Host host : hostById.values()) {
+            if (!host.isDraining && (host.state == State.IGNORED || isLocal(host))) {
+                sendPeerStatus(NodeEvent.DOWN, host);
+                host.state = State.RESTORED;
+            }
+            int nodeId = host.node.id();
+            if (host.state == State.RESTORED ? remoteNodeIds.remove(nodeId) : remoteNodeIds.add(nodeId)) {
+                changedNode = host.node;
+            }
+        }
+        if (changedNode != null) {
+            session.setRingView(session.getRingView().withRemoteNodeIds(remoteNodeIds));
+            eventSender.accept(NodeEvent.MOVED_NODE, changedNode);
+        }
+    }
+
+    /** The local node's pool contains the control connection, so it is still open. */
+    private void sendPeerStatus(NodeEvent event, Host host) {
+        if (!isLocal(host)) {
+            eventSender.accept(event, host.node);
+        }
+    }
+
+    private boolean isLocal(Host host) {
+        return host.node.id() == shard.getCluster().getLocalNodeId();
+    }
+}

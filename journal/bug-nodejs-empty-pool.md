@@ -1,0 +1,18 @@
+# A restart left a node unused by Node.js for good
+
+**Found by** a model-run test of drivers. b18cc03 has the bug too.
+
+**How it showed.** A session sent some statements without a routing key. After SIGTERM and a start of its control node, the driver had that host up without a connection. After one rolling
+restart it used one node of three, and the next restart failed requests. Any other client that prolonged the drain hid the bug.
+
+**Cause.** The driver closes the pool of a host that it is shown [in another data center](draining.md), and reconnects only if `DOWN` arrives while it ignores that host. Closing the pool moves the
+control connection, which first reads the true data center. The node, now without clients, exited just then. An `UP` before the true data center is read, and a drain of all nodes, leave the same state.
+
+**Fix.** `NodeJsHostTracker` orders the steps by the driver's reads of the node tables: the other data center, `DOWN`, the true data center, the latest status. A pooled connection that becomes the control
+connection goes through them for every peer that has not served since it drained. Three rolling restarts then failed no request, and the session used all nodes after them, as after three kinds of stop of all nodes.
+
+**What remains.** The steps take up to 5 s, and are lost if the control node is killed before `DOWN` and the drained node serves again before the driver has another. That was not observed.
+
+**Cost.** Two more reads of the node tables for such a control connection.
+
+**Tests.** `TopologyEventTest.sendsDownForAnIgnoredNodeThatExitedWhileTheNodeJsControlConnectionMoved`, and the tests before and after it.
