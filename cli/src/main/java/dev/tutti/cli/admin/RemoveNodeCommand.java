@@ -35,13 +35,21 @@ public final class RemoveNodeCommand extends DepartureCommand {
         return List.of(address);
     }
 
+    /** Returns whether the process at the node's address reports another identity, as one of another cluster does. */
+    private static boolean isOtherMember(AdminClient client, MemberStatus node) {
+        ClusterStatus status = client.call(AdminEndpoint.STATUS);
+        return Statuses.findNode(status, status.reportingAddress())
+                .filter(reporter -> !reporter.isSameMember(node))
+                .isPresent();
+    }
+
     /**
      * The members cannot tell a dead node from one that only clients reach, but this command may reach it too. A node
      * that is up in the status is checked as well, since it can be down when the removal arrives.
      */
     private void requireNotServing(MemberStatus node) throws IOException {
         try (AdminClient client = createClient(node.address())) {
-            if (client.isReady()) {
+            if (client.isReady() && !isOtherMember(client, node)) {
                 throw new CommandException(
                         node.isUp()
                                 ? node.address() + " is not down; use decommission"

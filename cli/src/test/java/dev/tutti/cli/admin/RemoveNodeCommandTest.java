@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +30,15 @@ class RemoveNodeCommandTest {
     private final StringWriter output = new StringWriter();
     private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
     private boolean isUpInStatus;
+    private boolean isAddressReused;
+
+    @Test
+    void removesNodeWhoseAddressBelongsToAnotherCluster() throws IOException {
+        isAddressReused = true;
+
+        assertThat(runCommand(HttpURLConnection.HTTP_OK)).isZero();
+        assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
+    }
 
     /** The mock accepts the removal, as a member does once it has marked the node as down. */
     @Test
@@ -86,6 +96,8 @@ class RemoveNodeCommandTest {
     }
 
     private ClusterStatus createStatus() {
+        boolean isFromNode = requestedPaths.contains(AdminClient.READINESS_PATH);
+        var hostId = new UUID(0, (isAddressReused && isFromNode) ? 2 : 1);
         var summary = new ClusterStatus.Summary("rack1", 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
         return new ClusterStatus(
                 ADDRESS,
@@ -95,7 +107,7 @@ class RemoveNodeCommandTest {
                 List.of(),
                 summary,
                 List.of(summary),
-                List.of(new MemberStatus(ADDRESS, null, "rack1", "NORMAL", isUpInStatus, 1, null)),
+                List.of(new MemberStatus(ADDRESS, hostId, "rack1", "NORMAL", isUpInStatus, 1, null)),
                 List.of(),
                 0,
                 List.of(),

@@ -1,0 +1,13 @@
+# `remove-node` mistook another cluster's node for the dead one
+
+**Found by** a model-run test of [the check for a serving node](bug-removed-node-serves.md).
+
+**Symptom.** A dead member could not be removed while a node of another cluster had its address, and the error advised stopping that node.
+
+**Cause.** Any ready process at the address counted as the member.
+
+**Fix.** The command compares the [host id](bug-decommission-new-address.md) in that process's status. A process of b18cc03 reports none, and still counts as the member.
+
+**Cost.** A refusal takes one more request.
+
+**Test.** `RemoveNodeCommandTest.removesNodeWhoseAddressBelongsToAnotherCluster`.
