@@ -9,5 +9,7 @@ public enum WorkClass {
     /** Flushes, compaction, scans and transfers, at low priority. Tasks run concurrently. */
     BACKGROUND,
     /** Reads of a snapshot's directory, which block indefinitely if its mount hangs. Tasks run concurrently. */
-    BACKUP
+    BACKUP,
+    /** Like BACKUP, for the slices that write a snapshot's files, on threads of low priority. */
+    BACKUP_COPY
 }

@@ -74,7 +74,8 @@ public final class PacedScheduler implements BackgroundScheduler {
 
     @Override
     public <T> CompletableFuture<T> runBlocking(JobKind kind, Callable<T> slice) {
-        return submit(new Slice<>(kind, slice, task -> loop.submitBlocking(WorkClass.BACKGROUND, task)));
+        WorkClass workClass = kind == JobKind.SNAPSHOT ? WorkClass.BACKUP_COPY : WorkClass.BACKGROUND;
+        return submit(new Slice<>(kind, slice, task -> loop.submitBlocking(workClass, task)));
     }
 
     @Override

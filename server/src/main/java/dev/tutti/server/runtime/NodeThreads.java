@@ -24,6 +24,7 @@ public final class NodeThreads implements AutoCloseable {
     private static final long IDLE_THREAD_TIMEOUT_SECONDS = 60;
 
     private final List<ExecutorService> pools = new ArrayList<>();
+    private final List<ExecutorService> backupPools;
     private final LoopOverruns overruns = new LoopOverruns();
     private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
@@ -38,7 +39,9 @@ public final class NodeThreads implements AutoCloseable {
         Executor readPool = createPool(namePrefix + "-read-", READ_THREADS_PER_SHARD * shardCount, false);
         Executor backgroundPool =
                 createPool(namePrefix + "-background-", BACKGROUND_THREADS_PER_SHARD * shardCount + 1, true);
-        Executor backupPool = createPool(namePrefix + "-backup-", READ_THREADS_PER_SHARD * shardCount, false);
+        ExecutorService backupPool = createPool(namePrefix + "-backup-", READ_THREADS_PER_SHARD * shardCount, false);
+        ExecutorService copyPool = createPool(namePrefix + "-copy-", BACKGROUND_THREADS_PER_SHARD * shardCount, true);
+        backupPools = List.of(backupPool, copyPool);
         var memoryBudget = HeapDivision.ofThisProcess(shardCount).createMemoryBudget();
         BiFunction<String, LoopThread.Policy, LoopThread> createThread = (name, policy) -> {
             var thread = new LoopThread(namePrefix + "-" + name, policy, overruns, failureListener);
@@ -52,6 +55,7 @@ public final class NodeThreads implements AutoCloseable {
                 case READ -> readPool;
                 case BACKGROUND -> backgroundPool;
                 case BACKUP -> backupPool;
+ case BACKUP_COPY -> copyPool;
             });
         };
         controlLoop = createLoop.apply("control", createThread.apply("control", LoopThread.Policy.NONE));
@@ -107,7 +111,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /** The queue needs no bound of its own, because each submitter bounds its outstanding tasks. */
-    private Executor createPool(String namePrefix, int threadCount, boolean isLowPriority) {
+    private ExecutorService createPool(String namePrefix, int threadCount, boolean isLowPriority) {
         var pool = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
@@ -122,7 +126,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /**
-     * Stops the loops, which closes all sockets, and waits for the blocking tasks, so that no file is written after the
+     * Stops the loops, which closes all sockets, and waits for the blocking tasks, so that only a snapshot's files are written after the
      * return. No thread is interrupted, because an interrupt closes the file channel in use.
      */
     @Override
@@ -139,6 +143,9 @@ public final class NodeThreads implements AutoCloseable {
             loopThreads.forEach(LoopThread::stop);
             Thread.currentThread().interrupt();
         }
+        // A task on a backup mount may never end.
+        backupPools.forEach(ExecutorService::shutdown);
+        pools.removeAll(backupPools);
         pools.forEach(ExecutorService::close);
     }
 }
