@@ -152,7 +152,9 @@ class SnapshotTest {
             flipMiddleByte(damagedFile);
             cluster.runCommand(1, "restore", location).assertFailure(damagedFile.toString());
             flipMiddleByte(damagedFile);
-            cluster.runCommand(1, "restore", location).assertSuccess("303 rows");
+            CommandResult restore = cluster.runCommand(1, "restore", location, "--roles");
+            restore.assertSuccess("303 rows");
+            assertThat(restore.output()).contains("has only the roles [analyst, player]");
             assertThat(cluster.runCql(QUERY)).isEqualTo(expected);
         }
     }

@@ -94,6 +94,7 @@ class ManyRangeTombstonesTest {
                         .omittedHash())
                 .isEqualTo(large.await(large.startRead(readOne)).omittedHash())
                 .isNotZero();
+        assertThat(readRows(large, readOne)).containsExactly(0);
         // Tombstones that a replica may lack are part of the result.
         assertThat(large.await(large.startRead(readAll)).oversizeBytes())
                 .isGreaterThan(ReadResultBuilder.MAX_ANSWER_BYTES);

@@ -134,7 +134,7 @@ public final class RestoreCommand extends TransferCommand {
             throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
                     + manifest.listMissingRanges().getFirst().keyspace());
         }
-        if (restoresRoles && !manifest.keyspaceNames().isEmpty()) {
+        if (restoresRoles && !manifest.savesRoles()) {
             getErrorOutput()
                     .println("The snapshot was taken with --keyspace, and has only the roles "
                             + manifest.source().catalog().roles().stream()

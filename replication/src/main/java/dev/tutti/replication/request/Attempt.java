@@ -160,8 +160,13 @@ abstract class Attempt implements ReplicaResponder {
         return refusal;
     }
 
+    /** Returns the text for {@link #getRefusal}, which came from slot. */
+    String describeRefusal(int slot) {
+        return refusal.getDescription();
+    }
+
     final RequestFailure.Failed describeFailure() {
-        String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + refusal.getDescription();
+        String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + describeRefusal(refusingSlot);
         Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
         return new RequestFailure.Failed(
                 tally.requiredCount(), tally.count(), Integer.bitCount(failedMask), request.describeShortfall(cause));

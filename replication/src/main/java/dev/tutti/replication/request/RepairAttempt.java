@@ -5,7 +5,9 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -30,6 +32,9 @@ final class RepairAttempt extends ReadAttempt {
     private final int fetchedMask;
 
     private final long fetchStartNanos;
+
+    /** By slot. */
+    private final Map<Integer, Throwable> pullFailures = new HashMap<>();
 
     /** The awaited replicas that are pulling the partition. */
     private int pullingMask;
@@ -113,16 +118,21 @@ final class RepairAttempt extends ReadAttempt {
         // A pull may outlast the attempt, and must not retain its rows.
         AttemptTable attempts = coordinator.attempts;
         long id = getId();
-        coordinator
-                .shard
-                .loop()
-                .requireSuccess(Futures.collect(pulls)
-                        .exceptionally(_ -> List.of(0L))
-                        .thenAccept(sourceAgesNanos -> {
-                            if (attempts.get(id) instanceof RepairAttempt attempt) {
-                                attempt.finishPull(slot, attempt.areOlderThanFetch(sourceAgesNanos));
-                            }
-                        }));
+        coordinator.shard.loop().requireSuccess(Futures.collect(pulls).handle((sourceAgesNanos, failure) -> {
+            if (attempts.get(id) instanceof RepairAttempt attempt) {
+                if (failure != null) {
+                    attempt.pullFailures.put(slot, Futures.unwrap(failure));
+                }
+                attempt.finishPull(slot, failure == null && attempt.areOlderThanFetch(sourceAgesNanos));
+            }
+            return failure == null;
+        }));
+    }
+
+    @Override
+    String describeRefusal(int slot) {
+        Throwable failure = pullFailures.get(slot);
+        return failure == null ? super.describeRefusal(slot) : "could not be repaired: " + failure.getMessage();
     }
 
     /** A source that has restarted or rebuilt since its answer may have lost the atoms that the merge took from it. */

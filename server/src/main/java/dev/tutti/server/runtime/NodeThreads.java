@@ -55,7 +55,7 @@ public final class NodeThreads implements AutoCloseable {
                 case READ -> readPool;
                 case BACKGROUND -> backgroundPool;
                 case BACKUP -> backupPool;
- case BACKUP_COPY -> copyPool;
+                case BACKUP_COPY -> copyPool;
             });
         };
         controlLoop = createLoop.apply("control", createThread.apply("control", LoopThread.Policy.NONE));

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import java.time.Duration;
@@ -60,6 +64,25 @@ class FullDiskTest {
         scenario.resumePulls();
         scenario.converge();
         assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void namesFullDiskThatFailsReadRepair() {
+        scenario.getNode(2).getMachine().getDisk().setCapacityBytes(0);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        scenario.pauseRepair();
+        assertThat(writeValue(1)).isEqualTo(Outcome.ACKNOWLEDGED);
+        var command = new ReadCommand(key, List.of(RowSlice.ALL), false, 10, 0);
+
+        Object outcome = scenario.<ReadResult>callDataService(
+                scenario.getNode(0), (service, callback) -> service.read(command, ConsistencyLevel.ALL, callback));
+
+        assertThat(outcome)
+                .isInstanceOfSatisfying(
+                        RequestFailure.Failed.class,
+                        failure -> assertThat(failure.message())
+                                .contains("could not be repaired")
+                                .containsIgnoringCase("full"));
     }
 
     private Outcome writeValue(int value) {
