@@ -12,8 +12,9 @@ a value that had expired during the pause. The read did so at QUORUM too, which 
 - Each response ends with the replica's trusted wall time. The coordinator fails the request if that is ahead by over twice `cluster.max_clock_offset`.
 - If the local replica alone meets the level, the answer waits for a peer's time that was asked for afterwards. Concurrent requests share one exchange.
   A read of one partition without a TTL does not depend on the time, and does not wait.
+- A write with a TTL waits for such an exchange before it is sent. A model-run test of the first two steps found that it failed, but was stored with its early expiry, and erased the previous value.
 
-**Cost.** Eight bytes and one reading of the clocks per response. Scans, reads with a TTL, and writes with one copy take one more round trip at ONE; a write with more copies ends with
+**Cost.** Eight bytes and one reading of the clocks per response, and one more round trip for a write with a TTL. Scans, reads with a TTL, and writes with one copy take one more round trip at ONE; a write with more copies ends with
 the first remote acknowledgement, if that is sooner. On one machine the median of such a read was 304 µs, against 152 µs without a TTL. At the start of a partition such requests wait once per shard, for up to half of `requests.timeout`.
 
 **What no fix can cover.** A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off, which must serve ONE. [The guarantees](../docs/guarantees.md#the-fault-model) state this as an assumption.

@@ -221,6 +221,24 @@ class MembershipTest {
     }
 
     @Test
+    void stopsEverySeedThatWasDownWithinOneProbeInterval() {
+        TestCluster cluster = TestCluster.start(4);
+        List<Node> seeds = cluster.nodes.subList(0, 3);
+        seeds.forEach(MembershipTest::wipe);
+        cluster.runForSeconds(30);
+
+        seeds.forEach(Node::start);
+        seeds.forEach(Node::getService);
+        cluster.simulation.runUntil(() -> seeds.stream()
+                .anyMatch(seed -> seed.getService().getTermination().isDone()));
+        cluster.simulation.runFor(Duration.ofMillis(1100));
+
+        assertThat(seeds)
+                .allSatisfy(
+                        seed -> assertThat(seed.getService().getTermination()).isCompletedExceptionally());
+    }
+
+    @Test
     void keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne() {
         TestCluster cluster = TestCluster.start(2);
         Node leftover = cluster.get(1);

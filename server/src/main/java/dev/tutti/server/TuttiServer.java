@@ -55,8 +55,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
 
-    /** Within this many probe intervals, a reachable cluster that has a member at this address probes it. */
-    private static final int FOREIGN_PROBE_INTERVALS = 2;
+    /** Within this many probe intervals, a reachable cluster that has a member at this address probes it. Its first probe may only open the connection. */
+    private static final int FOREIGN_PROBE_INTERVALS = 3;
 
     private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 

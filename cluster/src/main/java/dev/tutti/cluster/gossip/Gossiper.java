@@ -134,6 +134,8 @@ public final class Gossiper {
                 < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
         List<Integer> otherIds = neighbours.otherIds();
+        // A seed that has lost its disk waits only briefly for a probe before it serves a second cluster.
+        otherIds.stream().filter(nodeId -> !table.isHealthy(nodeId)).forEach(this::contactNeighbour);
         if (!otherIds.isEmpty()) {
             contactNeighbour(otherIds.get(Math.floorMod(tickCount++, otherIds.size())));
         }

@@ -63,6 +63,18 @@ public record Mutation(PartitionKey key, byte[] rows) {
         return true;
     }
 
+    public boolean hasExpiringAtom() {
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
+                if (atom.expirySeconds() != Atoms.NO_EXPIRY) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     public void writeTo(ByteWriter output) {
         key.writeTo(output);
         output.writeSizedBytes(rows);

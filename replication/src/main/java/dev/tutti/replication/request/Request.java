@@ -51,8 +51,23 @@ abstract class Request<T> {
     /** Returns the failure of a request that was sent by a clock that peers have since refuted. */
     abstract RequestFailure describeUntrustedClock();
 
+    /** Returns whether sending the request would do harm if this node had been paused with its clocks. */
+    boolean needsClockCheck() {
+        return false;
+    }
+
     final void start() {
         coordinator.inFlightCount++;
+        if (needsClockCheck() && coordinator.pauseGuard.canCheckClock()) {
+            coordinator.pauseGuard.checkClock(isClockBehind -> {
+                if (isClockBehind) {
+                    fail(UNTRUSTED_CLOCK);
+                } else {
+                    retry(UNTRUSTED_CLOCK);
+                }
+            });
+            return;
+        }
         RequestFailure refusal = tryAttempt(startNanos);
         if (refusal != null) {
             fail(refusal);

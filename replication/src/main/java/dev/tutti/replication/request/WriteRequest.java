@@ -92,6 +92,12 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
         return null;
     }
 
+    /** An expiry that is too early would erase the cell's previous value even if the write then fails. */
+    @Override
+    boolean needsClockCheck() {
+        return mutation.hasExpiringAtom();
+    }
+
     @Override
     boolean dependsOnTime(ReadResult result) {
         return true;

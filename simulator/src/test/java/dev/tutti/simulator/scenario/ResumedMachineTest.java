@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlClient;
@@ -45,6 +46,21 @@ class ResumedMachineTest {
         pauseWithClocks();
 
         assertThat(executeStatement(ConsistencyLevel.ONE, INSERT).isSuccess()).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE", "QUORUM"})
+    void storesNoWriteThatHasExpiredAlready(ConsistencyLevel consistency) {
+        requireSuccess(ConsistencyLevel.ALL, "UPDATE music.pairs SET value = 2 WHERE key = 1");
+        pauseWithClocks();
+
+        CqlResponse response = executeStatement(consistency, INSERT + " AND TIMESTAMP " + scenario.getTimestamp());
+        resumed.getMachine().getClock().setOffsetMicros(0);
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.converge();
+
+        assertThat(executeStatement(ConsistencyLevel.ALL, SELECT).values()).containsExactly(2);
+        assertThat(response.error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
     @Test
