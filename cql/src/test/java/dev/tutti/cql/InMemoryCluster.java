@@ -31,10 +31,10 @@ final class InMemoryCluster implements ClusterService {
     private ClusterMetadata metadata;
     private long wallMicros;
 
-    InMemoryCluster(String address) {
+    InMemoryCluster(String address, int protocolVersion) {
         metadata = MetadataEditor.found(
                 new ClusterIdentity(new UUID(1, 1), "test", "dc1", RANGE_COUNT, 30, 0),
-                new RingChange.Candidate(address, "rack1", 1, 1));
+                new RingChange.Candidate(address, "rack1", 1, 1, protocolVersion));
     }
 
     /** Sets the time of later changes. */

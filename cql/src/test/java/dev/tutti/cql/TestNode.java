@@ -6,6 +6,7 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.Ready;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.ProtocolVersions;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.simulation.SimulatedProcess;
@@ -43,7 +44,11 @@ final class TestNode implements Authenticator {
     }
 
     TestNode(CqlSettings settings, long memoryBudgetBytes) {
-        cluster = new InMemoryCluster("10.0.0.1");
+        this(settings, memoryBudgetBytes, ProtocolVersions.SUPPORTED.newest());
+    }
+
+    TestNode(CqlSettings settings, long memoryBudgetBytes, int protocolVersion) {
+        cluster = new InMemoryCluster("10.0.0.1", protocolVersion);
         SimulatedProcess process = simulation.addMachine("10.0.0.1").startProcess();
         process.setMemoryBudgetBytes(memoryBudgetBytes);
         loop = process.getLoop(0);
