@@ -14,6 +14,7 @@ import dev.tutti.cql.types.Values;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -291,6 +292,39 @@ class AccessControlTest {
         administrator.run("ALTER ROLE app WITH PASSWORD = 'third'");
         assertThat(owner.getError("ALTER ROLE app WITH PASSWORD = 'changed'")).startsWith("UNAUTHORIZED");
         logIn("app", "third").run(SELECT);
+    }
+
+    @Test
+    void closesConnectionWhenLoginIsRestoredWithANewPassword() {
+        administrator.run("GRANT SELECT ON KEYSPACE ks TO app");
+        TestClient client = logIn("app", "secret");
+        administrator.run("ALTER ROLE app WITH LOGIN = false");
+
+        administrator.run("ALTER ROLE app WITH LOGIN = true AND PASSWORD = 'changed'");
+
+        assertThat(client.getError(SELECT)).startsWith("UNAUTHORIZED").contains("password");
+        assertThat(client.isClosed()).isTrue();
+        logIn("app", "changed").run(SELECT);
+    }
+
+    @Test
+    void refusesAPythonLoginInTheMinorityByClosingTheConnection() {
+        node.cluster.setInMinority(true);
+        TestClient python = node.open();
+        python.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "DataStax Python Driver")));
+
+        Message mismatch = python.call(createLogin("wrong"));
+        python.send(python.encode(1, createLogin("secret")));
+        Message otherDriversResponse = start().call(createLogin("secret"));
+
+        assertThat(TestClient.formatError(mismatch)).contains("incorrect");
+        assertThat(python.receiveAll()).isEmpty();
+        assertThat(python.isClosed()).isTrue();
+        assertThat(TestClient.formatError(otherDriversResponse)).contains("BOOTSTRAPPING");
+    }
+
+    private static AuthResponse createLogin(String password) {
+        return new AuthResponse(ByteBuffer.wrap(Values.ofText("\0app\0" + password)));
     }
 
     @Test

@@ -2,13 +2,17 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
+import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.testing.ExpectedFailure;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +99,24 @@ class CqlKnownIssuesTest {
         assertThat(client.call(new Query("SELECT k FROM t WHERE k = 1")))
                 .as("first small read beside a large result")
                 .isInstanceOf(Rows.class);
+    }
+
+    @Test
+    @ExpectedFailure("response to an unrelated PREPARE")
+    void preparesForNodeJsAfterOldIdOfDroppedTable() {
+        TestClient operator = node.connect();
+        operator.run("CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE u (k int PRIMARY KEY)");
+        // Like those of b18cc03, the id of another driver has no text checksum.
+        Prepared outdated = operator.prepare("SELECT k FROM ks.t");
+        operator.run("DROP TABLE t");
+        var client = new TestClient(node.simulation, node.loop, node.createService(CqlSettings.DEFAULTS));
+        client.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
+        client.call(TestClient.createExecute(outdated));
+        client.call(new Prepare("SELECT k FROM ks.t"));
+
+        assertThat(client.call(new Prepare("SELECT k FROM ks.u")))
+                .as("response to an unrelated PREPARE")
+                .isInstanceOf(Prepared.class);
     }
 
     private void applyBeforeSecondRead(TestClient client, String statement) {

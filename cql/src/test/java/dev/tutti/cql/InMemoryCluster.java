@@ -30,6 +30,7 @@ final class InMemoryCluster implements ClusterService {
     private final List<StatusListener> statusListeners = new ArrayList<>();
     private ClusterMetadata metadata;
     private long wallMicros;
+    private boolean isInMinority;
 
     InMemoryCluster(String address, int protocolVersion) {
         metadata = MetadataEditor.found(
@@ -40,6 +41,10 @@ final class InMemoryCluster implements ClusterService {
     /** Sets the time of later changes. */
     void setWallMicros(long newWallMicros) {
         wallMicros = newWallMicros;
+    }
+
+    void setInMinority(boolean newIsInMinority) {
+        isInMinority = newIsInMinority;
     }
 
     void announceStatus(int nodeId, NodeStatus status) {
@@ -120,7 +125,7 @@ final class InMemoryCluster implements ClusterService {
 
     @Override
     public boolean isInMinority() {
-        return false;
+        return isInMinority;
     }
 
     @Override

@@ -314,7 +314,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     /** Also runs while the node waits for its peers, which an expired certificate may be the cause of. */
     private void reloadCredentialsUntilStopped() {
         while (stopSignal.sleep(RELOAD_INTERVAL)) {
-            stack.getTls().reloadCertificates();
+            stack.getTls().reloadCertificates(configuration.node().listenAddress());
             stack.getAuthenticator().reloadAccounts();
         }
     }

@@ -23,7 +23,7 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 
 /**
- * The destination of COPY TO. A regular file is replaced only by complete and durable content, and keeps its mode, its owner and
+ * The destination of COPY TO. A regular file is replaced only by complete and durable content, and keeps its mode and access control list, its owner and
  * group as far as permitted, and the symbolic links to it. A device, pipe or open descriptor, such as /dev/stdout, is written in place.
  */
 final class ExportFile {
@@ -135,6 +135,8 @@ final class ExportFile {
             // The rights of the original's group must not pass to another group.
             permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
         }
+        // With an access control list, the group bits of the mode are its mask.
+        PosixAcls.writeAcl(target, PosixAcls.readAcl(source));
         view.setPermissions(permissions);
         try {
             view.setOwner(original.owner());

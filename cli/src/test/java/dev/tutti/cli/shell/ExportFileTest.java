@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.assertj.core.api.Assumptions.assumeThatCode;
 
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HexFormat;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +46,26 @@ class ExportFileTest {
         ExportFile.writeFile(target, ExportFileTest::writeRow);
 
         assertThat(Files.readAttributes(target, "unix:uid,gid")).isEqualTo(Map.of("uid", 1959, "gid", 1960));
+    }
+
+    @Test
+    void keepsTheAccessControlListOrItsAbsence() throws IOException {
+        // user::rw-, user:0:r--, group::---, mask::r--, other::---
+        byte[] acl = HexFormat.of()
+                .parseHex("02000000" + "01000600ffffffff" + "0200040000000000" + "04000000ffffffff" + "10000400ffffffff"
+                        + "20000000ffffffff");
+        Path sharedFile = Files.writeString(directory.resolve("shared.csv"), "old");
+        assumeThatCode(() -> PosixAcls.writeAcl(sharedFile, acl))
+                .as("the file system has access control lists")
+                .doesNotThrowAnyException();
+        Path plainFile = Files.writeString(directory.resolve("plain.csv"), "old");
+        PosixAcls.writeAcl(Files.createFile(directory.resolve("plain.csv.partial")), acl);
+
+        ExportFile.writeFile(sharedFile, ExportFileTest::writeRow);
+        ExportFile.writeFile(plainFile, ExportFileTest::writeRow);
+
+        assertThat(PosixAcls.readAcl(sharedFile)).isEqualTo(acl);
+        assertThat(PosixAcls.readAcl(plainFile)).isEmpty();
     }
 
     @Test

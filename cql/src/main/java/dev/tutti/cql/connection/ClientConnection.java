@@ -319,6 +319,11 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private void refuseLogin(int streamId, ErrorCode code, String message) {
         state = State.LOGIN;
-        handleRefusal(streamId, new CqlException(code, message), loginAttemptCount >= MAX_LOGIN_ATTEMPT_COUNT);
+        if (driver == DriverKind.PYTHON && code != ErrorCode.BAD_CREDENTIALS) {
+            // This driver takes any error for a wrong password, and stops reconnecting to the node.
+            closeChannel();
+        } else {
+            handleRefusal(streamId, new CqlException(code, message), loginAttemptCount >= MAX_LOGIN_ATTEMPT_COUNT);
+        }
     }
 }

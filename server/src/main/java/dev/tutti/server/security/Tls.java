@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
@@ -56,7 +57,7 @@ public final class Tls {
         Path directory = settings.credentialsDirectory();
         credentials = directory == null ? null : new NodeCredentials(directory);
         try {
-            var _ = loadIfChanged();
+            var _ = loadIfChanged(null);
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw new ConfigurationException(
                     "cannot load the certificates in security.credentials_directory=" + directory + ": " + e, e);
@@ -64,9 +65,9 @@ public final class Tls {
     }
 
     /** Uses changed certificate files for new connections. Invalid ones are logged and ignored. Blocks. */
-    public void reloadCertificates() {
+    public void reloadCertificates(String listenAddress) {
         try {
-            if (loadIfChanged()) {
+            if (loadIfChanged(listenAddress)) {
                 LOGGER.info("Reloaded the TLS certificates");
             }
         } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
@@ -116,26 +117,44 @@ public final class Tls {
         }
         try {
             var certificate = (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
-            List<String> purposes = certificate.getExtendedKeyUsage();
-            if (purposes != null && Collections.disjoint(purposes, SERVER_PURPOSES)) {
-                return Optional.of("the certificate of " + address + " does not allow server authentication");
-            }
-            Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-            byte[] expected = NetUtil.createByteArrayFromIpAddressString(address);
-            boolean isNamed = names != null
-                    && names.stream()
-                            .anyMatch(name -> name.getFirst().equals(GeneralName.iPAddress)
-                                    && Arrays.equals(expected, NetUtil.createByteArrayFromIpAddressString((String)
-                                            name.get(1))));
-            return isNamed
-                    ? Optional.empty()
-                    : Optional.of("the certificate of " + address + " does not name that IP address");
+            return findCertificateMismatch(certificate, address);
         } catch (SSLPeerUnverifiedException | CertificateParsingException e) {
             return Optional.of("the certificate of " + address + " is unusable: " + e);
         }
     }
 
-    private synchronized boolean loadIfChanged() throws IOException, GeneralSecurityException {
+    private static Optional<String> findCertificateMismatch(X509Certificate certificate, String address)
+            throws CertificateParsingException {
+        List<String> purposes = certificate.getExtendedKeyUsage();
+        if (purposes != null && Collections.disjoint(purposes, SERVER_PURPOSES)) {
+            return Optional.of("the certificate of " + address + " does not allow server authentication");
+        }
+        Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+        byte[] expected = NetUtil.createByteArrayFromIpAddressString(address);
+        boolean isNamed = names != null
+                && names.stream()
+                        .anyMatch(name -> name.getFirst().equals(GeneralName.iPAddress)
+                                && Arrays.equals(
+                                        expected, NetUtil.createByteArrayFromIpAddressString((String) name.get(1))));
+        return isNamed
+                ? Optional.empty()
+                : Optional.of("the certificate of " + address + " does not name that IP address");
+    }
+
+    /** Only peers require the IP address; a client may verify a host name instead. */
+    private void checkRenewedCertificate(X509Certificate certificate, String address) throws CertificateException {
+        Instant expiry = certificate.getNotAfter().toInstant();
+        if (expiry.isBefore(Instant.now())) {
+            throw new CertificateException("the certificate of " + address + " expired at " + expiry);
+        }
+        Optional<String> mismatch = findCertificateMismatch(certificate, address);
+        if (settings.internodeTls() && mismatch.isPresent()) {
+            throw new CertificateException(mismatch.orElseThrow());
+        }
+    }
+
+    /** @param address the node's own, which a renewed certificate must suit; null for the first load */
+    private synchronized boolean loadIfChanged(@Nullable String address) throws IOException, GeneralSecurityException {
         if (credentials == null) {
             return false;
         }
@@ -147,6 +166,9 @@ public final class Tls {
         lastContent = content;
         List<X509Certificate> authorities = PemFiles.parseCertificates(Files.readString(credentials.getCaFile()));
         PemFiles.Identity own = PemFiles.parseIdentity(identity);
+        if (address != null) {
+            checkRenewedCertificate(own.chain().getFirst(), address);
+        }
         contexts = new Contexts(
                 SslContextBuilder.forServer(own.key(), own.chain()).build(),
                 SslContextBuilder.forServer(own.key(), own.chain())

@@ -1,6 +1,7 @@
 package dev.tutti.server.admin;
 
 import static dev.tutti.server.TestNetwork.FIRST_ADDRESS;
+import static dev.tutti.server.TestNetwork.SECOND_ADDRESS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -107,12 +108,30 @@ class AdminServerTest {
         Certificate original = fetchCertificate(credentials);
 
         Files.writeString(credentials.getNode(FIRST_ADDRESS).directory().resolve("node.pem"), "half a file");
-        tls.reloadCertificates();
+        tls.reloadCertificates(FIRST_ADDRESS);
         assertThat(fetchCertificate(credentials)).isEqualTo(original);
 
         var _ = credentials.generate(List.of(FIRST_ADDRESS));
-        tls.reloadCertificates();
+        tls.reloadCertificates(FIRST_ADDRESS);
         assertThat(fetchCertificate(credentials)).isNotEqualTo(original);
+    }
+
+    @Test
+    void ignoresTheCertificateOfAnotherNode() throws Exception {
+        var credentials = new ClusterCredentials(directory);
+        Path otherFile = credentials
+                .generate(List.of(SECOND_ADDRESS))
+                .getFirst()
+                .directory()
+                .resolve("node.pem");
+        Tls tls = startSecureServer(credentials);
+        Certificate original = fetchCertificate(credentials);
+
+        Files.writeString(
+                credentials.getNode(FIRST_ADDRESS).directory().resolve("node.pem"), Files.readString(otherFile));
+        tls.reloadCertificates(FIRST_ADDRESS);
+
+        assertThat(fetchCertificate(credentials)).isEqualTo(original);
     }
 
     private Tls startSecureServer(ClusterCredentials credentials) throws Exception {

@@ -119,6 +119,17 @@ class CredentialsTest {
     }
 
     @Test
+    void keepsTheCertificateWhenItsReplacementHasExpired() throws IOException, GeneralSecurityException {
+        var tls = new Tls(new SecuritySettings(node.directory(), true, true));
+        var expectedExpiry = tls.getCertificateExpiry();
+
+        TestCertificates.issueExpiredCertificate(cluster, FIRST_ADDRESS);
+        tls.reloadCertificates(FIRST_ADDRESS);
+
+        assertThat(tls.getCertificateExpiry()).isEqualTo(expectedExpiry);
+    }
+
+    @Test
     void refusesAKeyThatDoesNotMatchItsCertificate() throws IOException, GeneralSecurityException {
         var identity = PemFiles.parseIdentity(Files.readString(node.getIdentityFile()));
         String otherKey = Files.readString(cluster.directory().resolve("ca-key.pem"));
