@@ -11,6 +11,8 @@ One node was paused for 6 s in every 18. All shared three cores, so most of the 
 | Without the stale references | 2 of 2 | 423 and 449 MiB |
 | With `OverdraftLimiter` too | 0 of 4 | |
 
+A further run of 400 s had no exit, and its copies were identical after a repair of 6 s.
+
 **Cause.** A reservation above its pool ran alone only within that pool. A read, both ends of transfers and a compaction each held four to eight copies of a value.
 Up to 120 MiB more was reserved by nothing: finished reads that a local read or a waiting merge retained, the last write in the cache's splice, the hints' merger and
 the coordinator's message buffer, and flushed memtables under scans.
@@ -20,6 +22,7 @@ target compaction. Two suffice for each of these, and every other wait of a hold
 references are dropped, a merge that equals an answer shares its bytes, and a scan reserves each memtable's large value.
 
 **Cost.** At 512 MiB, a read of a value above about 8 MiB fails if transfers or compactions of such values occupy both turns for seconds, and those wait for each other.
+With a tenth of the large writes, no pause and only QUORUM, 164 of 182 reads succeeded before and 150 of 176 after (one run each).
 The shared parts of all pools have one lock. A write above 16 KiB always evicts its partition from the cache of small partitions.
 
 **Still open.** This is no proof of a bound. Messages between nodes are limited per connection, and scans retain memtables of small values without reserving them.
