@@ -21,6 +21,8 @@ when the change succeeds. Both were shown only in simulation.
 Each member now records when it last coordinated a write to each table (`LateWriteDetector`). If the members have the intent more than 1.9 s after the statement was sent, the owner asks them, and refuses
 the change if a write began in between. A plain deadline would refuse it on a slow cluster for good. The time of sending is the earliest of the arrival, the start of a pause that ended
 within 1 s before it, and the client's timestamp, if an earlier one of that connection agreed with the node's clock (`SendTimeEstimator`). With the Python driver, 0 of 200 writes were then lost, where all had been.
+A further test still lost writes if an earlier request had been late too, or if their coordinator had left the cluster. A connection's timestamps now count until they have caused a refusal, no longer for 5 s of
+disagreement, the earlier request's lag counts as delay, and a departure counts as a write to every table.
 
 **Writes got `Unavailable`** after waiting 3 s for an intent. The same test found the first cause, and a repeat of it the others:
 
@@ -40,6 +42,6 @@ A member that is cut off while it has an intent refuses them until it reconnects
 A client whose timeout is below 2 s can still lose the writes of the difference, since the protocol does not tell the node when its client stops waiting.
 
 **What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
-a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written.
+a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written. The same holds for a second delayed statement after a refusal on that connection, which equals the repeat of a client whose clock has fallen behind.
 
 **Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; `KnownIssuesTest.keepsWriteThatFollowsTimeoutOfDelayedTruncate` for the rest.

@@ -5,16 +5,20 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * Detects whether a delayed change would void writes that began after a deadline, but before the members had its intent.
@@ -38,6 +42,8 @@ public final class LateWriteDetector {
 
     /** As of each intent's publication, since later writes wait for its end. */
     private final Map<ChangeIntent, OptionalLong> lastWriteNanosByIntent = new HashMap<>();
+
+    private Set<Integer> memberIds = Set.of();
 
     public LateWriteDetector(MemberContext context) {
         this.context = context;
@@ -75,6 +81,15 @@ public final class LateWriteDetector {
     private void handleMetadata(ClusterMetadata metadata) {
         lastWriteNanosByTableId.keySet().removeIf(metadata::isTableDropped);
         metadata.getTables().forEach(table -> getLastWriteNanos(table.id()));
+        Set<Integer> newMemberIds = metadata.getNodes().stream()
+                .filter(node -> node.state() != NodeState.REMOVING)
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        if (!newMemberIds.containsAll(memberIds)) {
+            // A member that has left can no longer report its writes.
+            metadata.getTables().forEach(table -> recordWrite(table.id(), context.getNowNanos()));
+        }
+        memberIds = newMemberIds;
         lastWriteNanosByIntent.keySet().retainAll(metadata.getIntents());
         metadata.getIntents()
                 .forEach(intent -> lastWriteNanosByIntent.computeIfAbsent(intent, this::findLastWriteNanos));

@@ -64,6 +64,7 @@ final class Proposals {
         if (!(failure instanceof ChangeFailedException rejection)) {
             request.fail(failure);
         } else if (rejection.getReason() == Reason.UNAVAILABLE) {
+            request.recordRefusedChange();
             Adoptions.refuseChange(request, change, toError(request, change, rejection));
         } else if (rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
             request.fail(toError(request, change, rejection));

@@ -258,6 +258,11 @@ public final class Request {
         sendNanos = session.getSendTimeEstimator().estimateSendNanos(timestampMicros, startNanos);
     }
 
+    /** See {@link SendTimeEstimator#recordRefusedChange}. */
+    public void recordRefusedChange() {
+        session.getSendTimeEstimator().recordRefusedChange();
+    }
+
     /** Returns a monotonic time by which the client had sent the request. */
     public long getSendNanos() {
         return sendNanos;

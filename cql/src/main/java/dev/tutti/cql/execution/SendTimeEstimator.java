@@ -12,17 +12,13 @@ import java.util.concurrent.TimeUnit;
 final class SendTimeEstimator {
     private static final long MAX_CLOCK_OFFSET_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    /** Delayed requests arrive in a burst. Timestamps that disagree for longer than this no longer follow a correct clock. */
-    private static final long MAX_DISAGREEMENT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
     private final Clock clock;
 
     /** The highest timestamp that agreed with the wall clock on arrival. */
     private long referenceMicros = QueryOptions.NO_TIMESTAMP;
 
-    private long referenceArrivalNanos;
+    private long referenceSendNanos;
     private boolean isDisagreeing;
-    private long disagreementStartNanos;
 
     SendTimeEstimator(Clock clock) {
         this.clock = clock;
@@ -33,23 +29,24 @@ final class SendTimeEstimator {
         if (timestampMicros <= referenceMicros) {
             return arrivalNanos;
         }
-        if (Math.abs(clock.getWallMicros() - timestampMicros) <= MAX_CLOCK_OFFSET_MICROS) {
-            referenceMicros = timestampMicros;
-            referenceArrivalNanos = arrivalNanos;
-            isDisagreeing = false;
-            return arrivalNanos;
-        }
+        long lagMicros = clock.getWallMicros() - timestampMicros;
+        isDisagreeing = lagMicros < -MAX_CLOCK_OFFSET_MICROS || lagMicros > MAX_CLOCK_OFFSET_MICROS;
         if (!isDisagreeing) {
-            isDisagreeing = true;
-            disagreementStartNanos = arrivalNanos;
-        } else if (arrivalNanos - disagreementStartNanos > MAX_DISAGREEMENT_NANOS) {
-            referenceMicros = QueryOptions.NO_TIMESTAMP;
+            referenceMicros = timestampMicros;
+            referenceSendNanos = arrivalNanos - TimeUnit.MICROSECONDS.toNanos(Math.max(0, lagMicros));
         }
         return referenceMicros == QueryOptions.NO_TIMESTAMP
                 ? arrivalNanos
-                : referenceArrivalNanos
+                : referenceSendNanos
                         + Math.min(
-                                arrivalNanos - referenceArrivalNanos,
+                                arrivalNanos - referenceSendNanos,
                                 TimeUnit.MICROSECONDS.toNanos(timestampMicros - referenceMicros));
+    }
+
+    /** Ignores timestamps until one agrees again, unless the latest did, so that a clock that has fallen behind causes one refusal only. */
+    void recordRefusedChange() {
+        if (isDisagreeing) {
+            referenceMicros = QueryOptions.NO_TIMESTAMP;
+        }
     }
 }

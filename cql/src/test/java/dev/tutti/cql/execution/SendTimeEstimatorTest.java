@@ -54,7 +54,9 @@ class SendTimeEstimatorTest implements Clock {
         assertThat(estimateDelaySeconds(100, 100)).isZero();
 
         assertThat(estimateDelaySeconds(120, 130)).isEqualTo(10);
-        assertThat(estimateDelaySeconds(126, 136)).isZero();
+        assertThat(estimateDelaySeconds(126, 136)).isEqualTo(10);
+        estimator.recordRefusedChange();
+        assertThat(estimateDelaySeconds(127, 137)).isZero();
     }
 
     @Test

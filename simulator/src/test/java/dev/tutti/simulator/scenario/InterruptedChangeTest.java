@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.ConsistencyLevel.ONE;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -201,19 +202,61 @@ class InterruptedChangeTest {
                 .containsExactly(2);
     }
 
-    @Test
-    void keepsWriteThatFollowsTimeoutOfTruncateThatNetworkDelayed() {
+    @ParameterizedTest
+    @CsvSource({"0, 2000", "900, 1100", "1300, 6000"})
+    void keepsWriteThatFollowsTimeoutOfTruncateThatNetworkDelayed(long selectDelayMillis, long truncateDelayMillis) {
         startCluster(3, 3);
         CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
         scenario.simulation.await(client.execute(QUORUM, SELECT, scenario.getTimestamp()));
+        long selectMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(selectDelayMillis));
+        scenario.simulation.await(client.execute(QUORUM, SELECT, selectMicros));
         long sendMicros = scenario.getTimestamp();
-        scenario.simulation.runFor(Duration.ofSeconds(2));
+        Duration clientTimeout = scaleToProbeInterval(2000);
+        scenario.simulation.runFor(clientTimeout);
         requireSuccess(survivor, INSERT);
+        scenario.simulation.runFor(Duration.ofMillis(truncateDelayMillis).minus(clientTimeout));
 
         var response = scenario.simulation.await(client.execute(QUORUM, TRUNCATE, sendMicros));
 
         assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
         assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void appliesRepeatedTruncateOfClientWhoseClockHasFallenBehind() {
+        startCluster(3, 3);
+        CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.await(client.execute(QUORUM, SELECT, timestamp));
+        scenario.simulation.runFor(SETTLE_TIME);
+        requireSuccess(survivor, INSERT);
+
+        assertThat(scenario.simulation
+                        .await(client.execute(QUORUM, TRUNCATE, timestamp + 1))
+                        .error())
+                .isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(scenario.simulation
+                        .await(client.execute(QUORUM, TRUNCATE, timestamp + 2))
+                        .message())
+                .isEmpty();
+    }
+
+    @Test
+    void keepsWriteWhoseCoordinatorLeftDuringDelayOfTruncate() {
+        startCluster(4, 3);
+        CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
+        scenario.simulation.await(client.execute(QUORUM, SELECT, scenario.getTimestamp()));
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+        requireSuccess(survivor, INSERT);
+        int departingId = survivor.getNodeId();
+        scenario.cluster.apply(new RingChange.Decommission(departingId));
+        scenario.simulation.runUntil(() -> coordinator.getMetadata().isNodeRemoved(departingId));
+
+        scenario.simulation.await(client.execute(QUORUM, TRUNCATE, sendMicros));
+
+        assertThat(execute(coordinator, QUORUM, SELECT).values()).containsExactly(1);
     }
 
     @Test
