@@ -8,6 +8,6 @@
 
 **Fix.** It expires only after 30 s in which no block was read. Counting deleted rows toward the batch would have missed deleted collections and large values.
 
-**Cost.** A hung mount is noticed after up to 60 s.
+**Cost.** A hung mount is noticed after up to 60 s. One block must still arrive in time, so a value of 15 MiB needs 0.5 MiB/s.
 
 **Test.** `ProgressTimeoutTest`. The simulator runs a blocking task in one step, so it cannot show a slow read.

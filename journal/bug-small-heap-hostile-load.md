@@ -23,6 +23,8 @@ references are dropped, a merge that equals an answer shares its bytes, and a sc
 
 **Cost.** At 512 MiB, a read of a value above about 8 MiB fails if transfers or compactions of such values occupy both turns for seconds, and those wait for each other.
 With a tenth of the large writes, no pause and only QUORUM, 164 of 182 reads succeeded before and 150 of 176 after (one run each).
+During a catch-up of such rows, a second model-run test saw 17 of 39 reads of 30 MiB succeed, against 224 of 234 before; the catch-up took 32 s, against over 120 s.
+A restore and a `snapshot --keyspace` of such values each occupy a turn too.
 The shared parts of all pools have one lock. A write above 16 KiB always evicts its partition from the cache of small partitions.
 
 **Still open.** This is no proof of a bound. Messages between nodes are limited per connection, and scans retain memtables of small values without reserving them.

@@ -6,9 +6,9 @@
 
 **Cause.** A read omits tombstones up to the watermark that its coordinator knows, and a coordinator learned watermarks only from successful reads of the range.
 
-**Fix.** A refusal for too many range tombstones carries the watermark. If that is later than the read's, the coordinator records it and reads again.
+**Fix.** A refusal for too many range tombstones carries the watermark. If that is later than the read's, the coordinator records it and reads again, once.
 Commit b18cc03 sends 0 there and ignores the field.
 
-**Cost.** A read that stays too large may take up to four attempts to fail.
+**Cost.** A read that stays too large may take two attempts to fail.
 
 **Test.** `LargeReadTest.learnsFromRefusalThatRangeTombstonesAreRepaired`.

@@ -72,8 +72,12 @@ abstract class ReadAttempt extends Attempt {
                 read.fail(new RequestFailure.ExceedsReservation((int) detail));
             }
             case TOO_LARGE -> {
-                if (detail > command.repairedStamp() && !route.isMoving) {
+                boolean isWatermarkLater = detail > command.repairedStamp() && !route.isMoving;
+                if (isWatermarkLater) {
                     read.recordWatermark(route, detail);
+                }
+                if (isWatermarkLater && !read.hasRetriedForWatermark) {
+                    read.hasRetriedForWatermark = true;
                     recordRefusal(slot, status);
                     deactivate();
                     read.retry(new RequestFailure.Invalid(describeFailure().message()));

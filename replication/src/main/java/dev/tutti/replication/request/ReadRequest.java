@@ -26,6 +26,9 @@ final class ReadRequest extends Request<ReadResult> {
     /** The attempts whose merge was not decided; see {@link PartialRows}. */
     int undecidedCount;
 
+    /** After one such retry, a refusal for size turns to the other replicas, whose heaps may be larger. */
+    boolean hasRetriedForWatermark;
+
     /** Null for a read of one partition. */
     final @Nullable ListingScope listing;
 

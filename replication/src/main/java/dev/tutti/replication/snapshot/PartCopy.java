@@ -132,6 +132,9 @@ final class PartCopy implements Closeable {
             if (durableBytes < 0) {
                 // A crash may have extended the file by a slice without its content.
                 durableBytes = Math.max(0, target.getSize() - SLICE_BYTES);
+            } else if (target.getSize() < durableBytes) {
+                // Another replica may have completed the snapshot, whose file the rename would replace.
+                throw new SnapshotException("the partial copy " + partialFile + " was deleted or truncated meanwhile");
             }
             int length = (int) Math.min(SLICE_BYTES, sizeBytes - durableBytes);
             verifySpan(savedView, source, durableBytes, durableBytes + length);

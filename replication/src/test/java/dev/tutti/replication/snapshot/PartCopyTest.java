@@ -2,6 +2,7 @@ package dev.tutti.replication.snapshot;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
@@ -23,8 +24,11 @@ import dev.tutti.storage.file.SortedFileWriter;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -120,6 +124,31 @@ final class PartCopyTest {
         assertThat(SavedView.read(fileSystem, DIRECTORY.getPart(PART_NAME)).fileNames())
                 .containsExactly(FILE_NAME);
         assertThat(runCopy().copiedBytes()).isZero();
+    }
+
+    @Test
+    void keepsSavedFileIfPartialCopyWasDeletedMeanwhile() throws IOException {
+        Path partialFile = SAVED_FILE.resolveSibling(FILE_NAME + "." + PART_NAME);
+        // The snapshot is completed through another replica during the second open.
+        InvocationHandler handler = (_, method, arguments) -> {
+            if (method.getName().equals("open") && fileSystem.exists(partialFile) && !fileSystem.exists(SAVED_FILE)) {
+                fileSystem.replaceAtomically(SAVED_FILE, content);
+                fileSystem.delete(partialFile);
+            }
+            return method.invoke(fileSystem, arguments);
+        };
+        var mount = (FileSystem)
+                Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {FileSystem.class}, handler);
+        var delayed = new PartCopy(mount, links, DIRECTORY, PART_NAME, CopyPosition.START);
+
+        Throwable failure = catchThrowable(() -> {
+            while (delayed.copySlice()) {}
+        });
+
+        assertThat(Arrays.mismatch(fileSystem.readAllBytes(SAVED_FILE), content))
+                .as("first differing offset")
+                .isNegative();
+        assertThat(failure).hasMessageContaining("was deleted");
     }
 
     @Test
