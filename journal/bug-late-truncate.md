@@ -22,7 +22,8 @@ Each member now records when it last coordinated a write to each table (`LateWri
 the change if a write began in between. A plain deadline would refuse it on a slow cluster for good. The time of sending is the earliest of the arrival, the start of a pause that ended
 within 1 s before it, and the client's timestamp, if an earlier one of that connection agreed with the node's clock (`SendTimeEstimator`). With the Python driver, 0 of 200 writes were then lost, where all had been.
 A further test still lost writes if an earlier request had been late too, or if their coordinator had left the cluster. A connection's timestamps now count until they have caused a refusal, no longer for 5 s of
-disagreement, the earlier request's lag counts as delay, and a departure counts as a write to every table.
+disagreement, the earlier request's lag counts as delay, and a departure counts as a write to every table. The same test paused the coordinator with its clocks, so the owner now pings a peer for its time first.
+It also noted that a batch that waited for one table's intent recorded no write to its others; those now wait for later intents too.
 
 **Writes got `Unavailable`** after waiting 3 s for an intent. The same test found the first cause, and a repeat of it the others:
 

@@ -128,7 +128,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         lateWrites = new LateWriteDetector(context);
-        intentCoordinator = new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites);
+        intentCoordinator =
+                new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites, gossiper, lease);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
         removals = new RemovalGuard(context, board, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);

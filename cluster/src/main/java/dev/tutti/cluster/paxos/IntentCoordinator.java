@@ -6,9 +6,11 @@ import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.change.IntentChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.log.AdoptionWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -58,6 +60,8 @@ public final class IntentCoordinator {
     private final EpochBroadcaster broadcaster;
     private final AdoptionWaiter adoptions;
     private final LateWriteDetector lateWrites;
+    private final Gossiper gossiper;
+    private final MetadataLease lease;
     private final Set<Long> ownedIds = new HashSet<>();
     private final Set<Long> monitoredIds = new HashSet<>();
     private final Set<Waiter> waiters = new LinkedHashSet<>();
@@ -67,12 +71,16 @@ public final class IntentCoordinator {
             Proposer proposer,
             EpochBroadcaster broadcaster,
             AdoptionWaiter adoptions,
-            LateWriteDetector lateWrites) {
+            LateWriteDetector lateWrites,
+            Gossiper gossiper,
+            MetadataLease lease) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
         this.adoptions = adoptions;
         this.lateWrites = lateWrites;
+        this.gossiper = gossiper;
+        this.lease = lease;
     }
 
     public void start() {
@@ -152,10 +160,24 @@ public final class IntentCoordinator {
                     .stream()
                     .map(NodeInfo::id)
                     .toList();
-            return lateWrites
-                    .mayHaveLateWrites(intent, nodeIds, sendNanos + context.toNanos(MAX_DELAY_INTERVALS))
+            return detectPause(nodeIds)
+                    .thenCompose(_ -> lateWrites.mayHaveLateWrites(
+                            intent,
+                            nodeIds,
+                            lease.getEarliestArrivalNanos(sendNanos) + context.toNanos(MAX_DELAY_INTERVALS)))
+                    .exceptionally(_ -> true)
                     .thenApply(isUnsafe -> isUnsafe ? Optional.of(LATE_WRITE_CAUSE) : Optional.empty());
         });
+    }
+
+    /** Pings a peer among nodeIds, whose time reveals a pause of this node's clocks. Completes after the lease has recorded that. */
+    private CompletableFuture<?> detectPause(List<Integer> nodeIds) {
+        return Futures.collect(nodeIds.stream()
+                        .filter(nodeId -> nodeId != context.localNodeId())
+                        .limit(1)
+                        .map(gossiper::fetchBootId)
+                        .toList())
+                .thenRunAsync(() -> {}, context.loop());
     }
 
     /** An intent that is decided after its owner's timeout changes nothing. */

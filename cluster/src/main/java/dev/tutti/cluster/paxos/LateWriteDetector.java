@@ -116,7 +116,7 @@ public final class LateWriteDetector {
 
     /**
      * Completes with whether one of nodeIds, which all delay or refuse the writes that intent would void, fails to confirm
-     * that it has coordinated none since deadlineNanos. Asks nobody before that deadline. Never fails.
+     * that it has coordinated none since deadlineNanos. Asks nobody before that deadline. Throws if one of them is no longer a member.
      */
     CompletableFuture<Boolean> mayHaveLateWrites(ChangeIntent intent, List<Integer> nodeIds, long deadlineNanos) {
         if (context.getNowNanos() - deadlineNanos < 0) {

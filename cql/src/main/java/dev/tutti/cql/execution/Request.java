@@ -19,6 +19,7 @@ import dev.tutti.cql.protocol.Wire;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -72,6 +73,9 @@ public final class Request {
 
     /** The epoch of the first write access. A change whose intent is later is concurrent with the request, and may void it. */
     private long firstPlanEpoch = Long.MAX_VALUE;
+
+    /** The table of that access. A batch may have waited before its writes to other tables were recorded, so they are not exempt. */
+    private @Nullable UUID firstTableUuid;
 
     public Request(Session session, int streamId) {
         this(session, streamId, session.getShard().getLoop().getClock().getMonotonicNanos());
@@ -181,12 +185,17 @@ public final class Request {
 
     private void requireNoIntent(TableAccess access) {
         ClusterMetadata latest = shard.getCluster().getMetadata();
-        firstPlanEpoch = Math.min(firstPlanEpoch, latest.getEpoch());
+        UUID tableUuid = access.table().getMetadata().uuid();
+        if (firstTableUuid == null) {
+            firstTableUuid = tableUuid;
+            firstPlanEpoch = latest.getEpoch();
+        }
         if (latest.getIntents().isEmpty()) {
             return;
         }
         List<ChangeIntent> intents = latest.getIntents().stream()
-                .filter(intent -> intent.epoch() <= firstPlanEpoch && access.isVoidedBy(intent))
+                .filter(intent -> (intent.epoch() <= firstPlanEpoch || !tableUuid.equals(firstTableUuid))
+                        && access.isVoidedBy(intent))
                 .toList();
         if (!intents.isEmpty()) {
             throw new IntentConflict(intents);
@@ -218,6 +227,7 @@ public final class Request {
         var successor = new Request(session, streamId, startNanos);
         successor.sendNanos = sendNanos;
         successor.planCount = planCount;
+        successor.firstTableUuid = firstTableUuid;
         successor.firstPlanEpoch = firstPlanEpoch;
         successor.options = options;
         successor.warnings = warnings;

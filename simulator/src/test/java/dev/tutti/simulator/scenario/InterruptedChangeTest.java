@@ -260,6 +260,35 @@ class InterruptedChangeTest {
     }
 
     @Test
+    void keepsBatchThatWaitedForOtherTableDuringDelayOfTruncate() {
+        startCluster(3, 3);
+        requireSuccess(survivor, "CREATE TABLE shop.others (key int PRIMARY KEY)");
+        for (int offsetMicros = 0; offsetMicros < 10_000; offsetMicros += 500) {
+            CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
+            scenario.simulation.await(client.execute(QUORUM, SELECT, scenario.getTimestamp()));
+            long sendMicros = scenario.getTimestamp();
+            scenario.simulation.runFor(scaleToProbeInterval(3000));
+            var _ = submit(coordinator, "TRUNCATE shop.others", scenario.getTimestamp());
+            scenario.simulation.schedule(TimeUnit.MICROSECONDS.toNanos(offsetMicros), () -> {
+                var _ = client.execute(QUORUM, TRUNCATE, sendMicros);
+            });
+            scenario.simulation.runUntil(
+                    () -> !survivor.getMetadata().getIntents().isEmpty());
+
+            CqlResponse response = execute(
+                    survivor,
+                    QUORUM,
+                    "BEGIN UNLOGGED BATCH INSERT INTO shop.others (key) VALUES (1); " + INSERT + "; APPLY BATCH");
+            scenario.simulation.runFor(scaleToProbeInterval(1000));
+
+            assertThat(response.message()).isEmpty();
+            assertThat(execute(survivor, QUORUM, SELECT).values())
+                    .as("offsetMicros=%d", offsetMicros)
+                    .containsExactly(1);
+        }
+    }
+
+    @Test
     void refusesNoWriteWhileDiskOfIntentOwnerIsStalled() {
         startCluster(3, 3);
         var _ = submit(coordinator, TRUNCATE, scenario.getTimestamp());

@@ -64,6 +64,38 @@ class ResumedMachineTest {
     }
 
     @Test
+    void keepsWriteThatFollowsTimeoutOfTruncateSentDuringThePause() {
+        var frontEnds = new FrontEnds(scenario.cluster, true);
+        CqlClient delayedClient = frontEnds.connect(resumed, 0, FrontEnds.ADMINISTRATOR);
+        CqlClient writer = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        scenario.simulation.await(delayedClient.getLogin());
+        resumed.getProcess().pause();
+        resumed.getMachine().getClock().setRate(0, false);
+        var truncation = delayedClient.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
+        // No message carries a peer's time until the intent is decided.
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(
+                        message -> !message.isLocal() && !message.getRpcMethod().matches("(paxos|metadata).*|"));
+        scenario.simulation.runFor(Duration.ofMillis(1500));
+        assertThat(scenario.simulation
+                        .await(writer.execute(
+                                ConsistencyLevel.QUORUM, "UPDATE music.pairs SET value = 2 WHERE key = 1"))
+                        .message())
+                .isEmpty();
+        resumed.getMachine().getClock().setRate(1, false);
+        resumed.getProcess().resume();
+        scenario.simulation.runUntil(() -> !resumed.getMetadata().getIntents().isEmpty());
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.simulation.await(truncation);
+
+        assertThat(scenario.simulation
+                        .await(writer.execute(ConsistencyLevel.QUORUM, SELECT))
+                        .values())
+                .containsExactly(2);
+    }
+
+    @Test
     void waitsForPeerOnlyOnceWhenCutOff() {
         scenario.isolateNode(resumed);
         requireSuccess(ConsistencyLevel.ONE, INSERT);
