@@ -19,7 +19,7 @@ public interface CqlConnection {
 
     /**
      * Returns whether the client will close this connection by itself, in order, now that the node is draining, or has to
-     * read the node tables on it before it is closed.
+     * read the node or schema tables on it before it is closed.
      */
     boolean isExpectedToLeave();
 

@@ -2,10 +2,13 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Register;
 import com.datastax.oss.protocol.internal.request.Startup;
+import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
+import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -23,6 +26,8 @@ class TopologyEventTest {
     private static final String JAVA_DRIVER = "Apache Cassandra Java Driver";
     private static final String UNKNOWN_NODE_UP = "UP /10.0.0.1:0";
     private static final String SELECT_PEERS = "SELECT peer, native_address FROM system.peers_v2";
+    private static final String SELECT_KEYSPACES = "SELECT keyspace_name FROM system_schema.keyspaces";
+    private static final String CREATE_TABLE = "CREATE TABLE wide.t (k int PRIMARY KEY)";
     private static final String CREATE_KEYSPACE =
             "CREATE KEYSPACE wide WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': %d}";
 
@@ -298,6 +303,75 @@ class TopologyEventTest {
         node.simulation.runFor(Duration.ofSeconds(5));
         assertThat(receiveEvents(control))
                 .containsExactly("UP /10.0.0.1:9042", "UP /10.0.0.2:9042", "UP /10.0.0.4:9042");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4.9.0", "4.19.4"})
+    void keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent(String driverVersion) {
+        TestClient control = registerForSchemaEvents(driverVersion);
+        assertThat(control.getConnection().isExpectedToLeave()).isFalse();
+
+        client.run(CREATE_KEYSPACE.formatted(2));
+        assertThat(control.receiveFrame().message).isInstanceOf(SchemaChangeEvent.class);
+        control.select(SELECT_KEYSPACES);
+        node.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(control.getConnection().isExpectedToLeave())
+                .as("after a read of a previous refresh")
+                .isTrue();
+
+        control.select(SELECT_KEYSPACES);
+        node.simulation.runFor(Duration.ofMillis(100));
+        assertThat(control.getConnection().isExpectedToLeave()).isFalse();
+    }
+
+    @Test
+    void drainingNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent() {
+        TestClient control = registerForSchemaEvents("4.19.4");
+        client.run(CREATE_KEYSPACE.formatted(2));
+        node.cluster.announceStatus(getNodeId(1), NodeStatus.DRAINING);
+
+        client.run(CREATE_TABLE);
+
+        assertThat(control.receiveAll()).singleElement().isInstanceOf(SchemaChangeEvent.class);
+        assertThat(control.isClosed()).isFalse();
+        node.simulation.runFor(Duration.ofMillis(1_100));
+        assertThat(control.isClosed()).as("after the refresh timeout").isTrue();
+    }
+
+    @Test
+    void closesEarlyJavaControlConnectionForRingChangeOnlyAfterSchemaRefresh() {
+        TestClient control = registerForSchemaEvents("4.9.0");
+        joinNode(5);
+        node.simulation.runFor(Duration.ofMillis(500));
+        client.run(CREATE_KEYSPACE.formatted(2));
+
+        control.receiveAll();
+        assertThat(control.isClosed()).isFalse();
+
+        control.select(SELECT_KEYSPACES);
+        node.simulation.runFor(Duration.ofMillis(200));
+        assertThat(control.isClosed()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4.19.4, DRAINING, 1", "4.19.4, SERVING, 0", "3.10.2, DRAINING, 0"})
+    void delaysSchemaChangeResponseOnlyForJavaDriver4WhileANodeDrains(
+            String driverVersion, NodeStatus peerStatus, int expectedInFlightCount) {
+        client.run(CREATE_KEYSPACE.formatted(2));
+        announceStatus(peerStatus, 2);
+        TestClient java = register(JAVA_DRIVER, driverVersion);
+
+        java.send(java.encode(1, new Query(CREATE_TABLE)));
+        node.simulation.runFor(Duration.ofMillis(400));
+
+        assertThat(java.getConnection().getInFlightCount()).isEqualTo(expectedInFlightCount);
+        assertThat(java.receiveAll()).hasAtLeastOneElementOfType(SchemaChange.class);
+    }
+
+    private TestClient registerForSchemaEvents(String javaDriverVersion) {
+        TestClient control = register(JAVA_DRIVER, javaDriverVersion);
+        control.call(new Register(List.of("SCHEMA_CHANGE")));
+        return control;
     }
 
     private void announceStatus(NodeStatus status, int... numbers) {

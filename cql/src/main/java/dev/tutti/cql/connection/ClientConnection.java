@@ -102,7 +102,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     @Override
     public boolean isExpectedToLeave() {
-        if (subscriber != null && subscriber.hasIgnoredNodes()) {
+        if (subscriber != null && (subscriber.hasIgnoredNodes() || subscriber.hasPendingSchemaRefresh())) {
             return true;
         }
         boolean isControlConnection = subscriber != null && subscriber.isRegistered() && !session.hasAccessedData();
@@ -234,6 +234,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         statements = new StatementHandler(service, shard.getLoop(), session, driver);
         subscriber = new EventSubscriber(shard, session, responses, driver, this::closeChannel);
         session.setReadsColumnsOfEachPage(driver.readsColumnsOfEachPage());
+        session.setDefersSchemaRefresh(driver.defersSchemaRefresh());
         session.setRingView(new RingView(driver == DriverKind.OTHER, Set.of(), Set.of()));
         if (service.getAuthenticator().isLoginRequired()) {
             state = State.LOGIN;

@@ -35,6 +35,11 @@ enum DriverKind {
         return this == JAVA || this == EARLY_JAVA_4 || this == LEGACY_JAVA;
     }
 
+    /** Returns whether the driver needs its control connection 1 s after a schema event or a schema change result. */
+    boolean defersSchemaRefresh() {
+        return this == JAVA || this == EARLY_JAVA_4;
+    }
+
     /** Returns whether the driver is known to decode a result with its columns even if it asked to omit them. */
     boolean prefersResultColumns() {
         return this != OTHER;

@@ -1,5 +1,7 @@
 package dev.tutti.cql.connection;
 
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.EventLoop;
@@ -41,6 +43,7 @@ final class EventSubscriber {
     private static final int UNKNOWN_PORT = 0;
 
     private final EventLoop loop;
+    private final ClusterService cluster;
     private final ResponseWriter responses;
     private final Session session;
     private final Runnable connectionCloser;
@@ -48,16 +51,19 @@ final class EventSubscriber {
     private final int clientPort;
     private final long startupNanos;
     private final @Nullable NodeJsHostTracker nodeJsHosts;
+    private final JavaSchemaRefreshTracker schemaRefreshes;
     private final Set<EventType> types = EnumSet.noneOf(EventType.class);
 
     /** The latest change of tokens, while the Java driver may still be deferring its events. */
     private @Nullable RingDifference pendingDifference;
 
     private List<NodeInfo> announcedDrainingNodes = List.of();
+    private boolean isClosing;
 
     EventSubscriber(
             Shard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
         loop = shard.getLoop();
+        cluster = shard.getCluster();
         this.session = session;
         this.connectionCloser = connectionCloser;
         this.responses = responses;
@@ -68,6 +74,8 @@ final class EventSubscriber {
                 ? new NodeJsHostTracker(shard, session, (event, node) -> sendNodeEvent(event, node, clientPort))
                 : null;
         session.setPeerReadListener(nodeJsHosts == null ? this::removeAliases : nodeJsHosts::handlePeerRead);
+        schemaRefreshes = new JavaSchemaRefreshTracker(loop);
+        session.setSchemaReadListener(schemaRefreshes::recordSchemaRead);
     }
 
     EventLoop getLoop() {
@@ -92,6 +100,10 @@ final class EventSubscriber {
         return nodeJsHosts != null && nodeJsHosts.hasIgnoredNodes();
     }
 
+    boolean hasPendingSchemaRefresh() {
+        return schemaRefreshes.isRefreshPending();
+    }
+
     /** Takes, at registration, the peers that have not served since they drained. */
     void announceDrainedPeers(List<NodeInfo> peers) {
         if (nodeJsHosts != null && loop.getClock().getMonotonicNanos() - startupNanos >= MIN_POOLED_AGE_NANOS) {
@@ -112,8 +124,27 @@ final class EventSubscriber {
         if (types.contains(EventType.SCHEMA_CHANGE) && session.isLoginRevoked()) {
             // Skipping the event would leave the driver with an old schema if LOGIN is restored.
             connectionCloser.run();
+        } else if (types.contains(EventType.SCHEMA_CHANGE) && driver.defersSchemaRefresh()) {
+            announceSchemaChangeToJava(event);
         } else {
             sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+        }
+    }
+
+    /** Each event postpones the refresh, and so the close. The driver reads the whole schema on its next connection. */
+    private void announceSchemaChangeToJava(SchemaEvent event) {
+        if (isClosing || cluster.getNodeStatus(cluster.getLocalNodeId()) == NodeStatus.DRAINING) {
+            closeAfterSchemaRefresh();
+        } else {
+            schemaRefreshes.recordEvent();
+            sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+        }
+    }
+
+    private void closeAfterSchemaRefresh() {
+        if (!isClosing) {
+            isClosing = true;
+            schemaRefreshes.runAfterRefresh(connectionCloser);
         }
     }
 
@@ -188,7 +219,7 @@ final class EventSubscriber {
     void announceRingChange(RingDifference difference) {
         if (driver == DriverKind.EARLY_JAVA_4 && !difference.hasSameNodes()) {
             // Told of one node, this driver reads only that node's tokens.
-            loop.schedule(RECONNECTION_DELAY_NANOS, connectionCloser);
+            loop.schedule(RECONNECTION_DELAY_NANOS, this::closeAfterSchemaRefresh);
             return;
         }
         if ((driver == DriverKind.JAVA || driver == DriverKind.EARLY_JAVA_4) && difference.hasChangedTokens()) {
@@ -220,7 +251,7 @@ final class EventSubscriber {
         if (pendingDifference == difference) {
             pendingDifference = null;
             if (driver == DriverKind.EARLY_JAVA_4) {
-                connectionCloser.run();
+                closeAfterSchemaRefresh();
             } else {
                 sendPeerEvent(NodeEvent.UP, difference);
             }

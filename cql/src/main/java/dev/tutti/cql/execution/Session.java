@@ -27,9 +27,11 @@ public final class Session {
     private @Nullable String keyspaceName;
     private RingView ringView = RingView.DEFAULT;
     private Runnable peerReadListener = () -> {};
+    private Runnable schemaReadListener = () -> {};
     private int inFlightCount;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
+    private boolean defersSchemaRefresh;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -104,6 +106,8 @@ public final class Session {
         RingView view = ringView;
         if (table.getName().startsWith("peers")) {
             peerReadListener.run();
+        } else if (table.getKeyspaceName().equals("system_schema")) {
+            schemaReadListener.run();
         }
         return view;
     }
@@ -111,6 +115,20 @@ public final class Session {
     /** Sets what runs when a statement has taken its view of system.peers or system.peers_v2. */
     public void setPeerReadListener(Runnable listener) {
         peerReadListener = listener;
+    }
+
+    /** Sets what runs when a statement reads a table of system_schema. */
+    public void setSchemaReadListener(Runnable listener) {
+        schemaReadListener = listener;
+    }
+
+    /** Returns whether the client needs its control connection 1 s after a schema change result. */
+    public boolean defersSchemaRefresh() {
+        return defersSchemaRefresh;
+    }
+
+    public void setDefersSchemaRefresh(boolean newDefersSchemaRefresh) {
+        defersSchemaRefresh = newDefersSchemaRefresh;
     }
 
     public void setRingView(RingView newRingView) {
