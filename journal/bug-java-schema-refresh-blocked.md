@@ -25,7 +25,8 @@ its own removal avoids most of the gap, but [can leave a session without nodes](
 
 **Still open.** No server can keep the connection through a crash or a network fault. The defect also remains for a refresh that the
 application requests during the reconnection, and for a schema statement in that second if the reconnection is slow or the session has a shorter
-`advanced.metadata.schema.debouncer.window`, as `tutti shell` does. A new session works.
+`advanced.metadata.schema.debouncer.window`, as `tutti shell` does. A b18cc03 node that is stopped for its upgrade still closes
+the connection at once. A new session works.
 
 **Tests.** In `TopologyEventTest`: `keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent`,
 `drainingNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent`, `closesEarlyJavaControlConnectionForRingChangeOnlyAfterSchemaRefresh` and
