@@ -8,8 +8,9 @@ reads right, but it refused writes without a timestamp while it reported a trust
 **Cause.** During faults, gossip contacts other members than usual. Their samples stayed as long as they were alive, but were never renewed. A sample follows the local
 monotonic clock, and so agrees with any drift. With seven nodes, three such samples tied with the three of the neighbours.
 
-**Fix.** Each tick removes the samples of members that are no longer neighbours. An isolated node still keeps its last ones.
+**Fix.** Each tick removes the samples of members that are no longer neighbours. That was not enough: in a model-run test on real nodes, a neighbour behind one
+cut link kept its sample, and `now()` was stored 8 s ahead. So a sample also ends once the drift since then may exceed the tolerance, after 10 s by default. An isolated node still keeps its last ones.
 
-**Cost.** None.
+**Cost.** A node that reaches only one of two peers stops coordinating if that peer's clock is wrong, as it does when the other is down.
 
-**Test.** `LivenessTest.distrustsDriftingClockDespiteSamplesOfFormerNeighbours`.
+**Tests.** `LivenessTest.distrustsDriftingClockDespiteSamplesOfFormerNeighbours` and `distrustsDriftingClockDespiteSampleOfUnreachableNeighbour`.

@@ -118,6 +118,21 @@ class LivenessTest {
     }
 
     @Test
+    void distrustsDriftingClockDespiteSampleOfUnreachableNeighbour() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.runForSeconds(2);
+        Node drifting = cluster.get(0);
+        cluster.simulation
+                .getNetwork()
+                .block(drifting.getAddress(), cluster.get(1).getAddress());
+
+        drifting.machine.getClock().setRate(1.08, false);
+        cluster.runForSeconds(25);
+
+        assertThat(drifting.getService().isClockTrusted()).isFalse();
+    }
+
+    @Test
     void distrustsOnlyTheClockThatJumpsAndDoesSoAtOnce() {
         for (long offsetMicros : new long[] {2_000_000, -2_000_000, 1L << 50}) {
             TestCluster cluster = TestCluster.start(3);

@@ -1,9 +1,12 @@
 package dev.tutti.integration;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OpenFileLimitTest {
     /** Each jar of the tests' class path takes a descriptor. */
     private static final int DESCRIPTOR_LIMIT = 384;
+
+    private static final String STARTUP_FRAME = "\4\0\0\0\1\0\0\0\26" + "\0\1\0\13CQL_VERSION\0\5" + "3.0.0";
 
     @Test
     void keepsDescriptorsForFilesWhenIdleClientsWouldTakeAll(@TempDir Path directory) throws Exception {
@@ -51,12 +56,28 @@ class OpenFileLimitTest {
                     .until(() -> Files.readString(logFile).contains("ulimit -n"));
             runTutti(address, "flush");
             runTutti(address, "shell", "-e", "SELECT key FROM k.t");
+
+            int loginCount = 0;
+            do {
+                sockets.add(new Socket(address, 9042));
+            } while (tryLogin(sockets.getLast()) && ++loginCount < DESCRIPTOR_LIMIT);
+            assertThat(loginCount).as("logins before a refusal").isBetween(1, DESCRIPTOR_LIMIT * 72 / 100);
+            runTutti(address, "compact");
             assertThat(node.isAlive()).isTrue();
         } finally {
             node.destroyForcibly().waitFor();
             for (Socket socket : sockets) {
                 socket.close();
             }
+        }
+    }
+
+    private static boolean tryLogin(Socket socket) throws IOException {
+        try {
+            socket.getOutputStream().write(STARTUP_FRAME.getBytes(US_ASCII));
+            return socket.getInputStream().read() >= 0;
+        } catch (SocketException _) {
+            return false;
         }
     }
 

@@ -124,20 +124,31 @@ final class ExportFile {
         }
     }
 
+    /** The rights of the group of source pass to target only if isGroupKept. */
+    static void copyPermissions(Path source, Path target, boolean isGroupKept) throws IOException {
+        var permissions = new HashSet<>(Files.getPosixFilePermissions(source));
+        byte[] acl = PosixAcls.readAcl(source);
+        // With an access control list, the group bits of the mode are its mask.
+        if (!isGroupKept && acl.length > 0) {
+            PosixAcls.clearGroupPermissions(acl);
+        } else if (!isGroupKept) {
+            permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+        }
+        PosixAcls.writeAcl(target, acl);
+        Files.setPosixFilePermissions(target, permissions);
+    }
+
     /** Only root can set another owner, and only a member of a group can set that group. */
     private static void copyAccessRights(Path source, Path target) throws IOException {
         PosixFileAttributes original = Files.readAttributes(source, PosixFileAttributes.class);
         var view = Files.getFileAttributeView(target, PosixFileAttributeView.class);
-        var permissions = new HashSet<>(original.permissions());
+        boolean isGroupKept = true;
         try {
             view.setGroup(original.group());
         } catch (FileSystemException _) {
-            // The rights of the original's group must not pass to another group.
-            permissions.removeAll(PosixFilePermissions.fromString("---rwx---"));
+            isGroupKept = false;
         }
-        // With an access control list, the group bits of the mode are its mask.
-        PosixAcls.writeAcl(target, PosixAcls.readAcl(source));
-        view.setPermissions(permissions);
+        copyPermissions(source, target, isGroupKept);
         try {
             view.setOwner(original.owner());
         } catch (FileSystemException _) {

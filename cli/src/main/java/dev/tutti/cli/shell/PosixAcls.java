@@ -20,7 +20,21 @@ final class PosixAcls {
     private static final long MAX_ATTRIBUTE_BYTES = 1 << 16;
     private static final Charset PATH_CHARSET = Charset.forName(System.getProperty("native.encoding"));
 
+    private static final int HEADER_BYTES = 4;
+    private static final int ENTRY_BYTES = 8;
+    private static final int PERMISSIONS_OFFSET = 2;
+    private static final byte OWNING_GROUP_TAG = 4;
+
     private PosixAcls() {}
+
+    /** Clears the permissions of the owning group in acl, and keeps its mask. Its fields are little-endian. */
+    static void clearGroupPermissions(byte[] acl) {
+        for (int offset = HEADER_BYTES; offset < acl.length; offset += ENTRY_BYTES) {
+            if (acl[offset] == OWNING_GROUP_TAG) {
+                acl[offset + PERMISSIONS_OFFSET] = 0;
+            }
+        }
+    }
 
     /** Returns no bytes if file has no list, or its file system returns none. */
     static byte[] readAcl(Path file) {

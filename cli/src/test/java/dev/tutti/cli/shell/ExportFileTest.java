@@ -69,6 +69,22 @@ class ExportFileTest {
     }
 
     @Test
+    void keepsTheMaskOfAnAccessControlListInAnotherGroup() throws IOException {
+        // user::rw-, user:0:r--, group:: as formatted, mask::r--, other::---
+        String format = "02000000" + "01000600ffffffff" + "0200040000000000" + "04000%d00ffffffff" + "10000400ffffffff"
+                + "20000000ffffffff";
+        Path source = Files.createFile(directory.resolve("source.csv"));
+        Path target = Files.createFile(directory.resolve("target.csv"));
+        assumeThatCode(() -> PosixAcls.writeAcl(source, HexFormat.of().parseHex(format.formatted(4))))
+                .as("the file system has access control lists")
+                .doesNotThrowAnyException();
+
+        ExportFile.copyPermissions(source, target, false);
+
+        assertThat(HexFormat.of().formatHex(PosixAcls.readAcl(target))).isEqualTo(format.formatted(0));
+    }
+
+    @Test
     void createsTheMissingTargetOfALinkOverAStalePartialFile() throws IOException {
         Path link = Files.createSymbolicLink(directory.resolve("latest.csv"), Path.of("tracks.csv"));
         Files.writeString(directory.resolve("tracks.csv.partial"), "the rows of a killed export");

@@ -3,10 +3,12 @@ package dev.tutti.cluster.gossip;
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -242,10 +244,14 @@ public final class ClockMonitor {
                 originMicros, estimateOriginMicros, sendMicros, driftBound.getDriftMicros(getElapsedMicros()));
     }
 
-    void removeSamples(IntPredicate isObsolete) {
+    /** Also removes the samples that are so old that they would confirm more than the tolerated drift. */
+    void removeSamples(IntPredicate isPeerObsolete) {
+        long minDriftMicros = driftBound.getDriftMicros(getElapsedMicros()) - toleranceMicros;
+        Predicate<Map.Entry<Integer, Sample>> isObsolete =
+                entry -> isPeerObsolete.test(entry.getKey()) || entry.getValue().driftMicros() < minDriftMicros;
         // An isolated node keeps its last samples, which still reveal a jump of its own clock.
-        if (!samplesByNodeId.keySet().stream().allMatch(isObsolete::test)
-                && samplesByNodeId.keySet().removeIf(isObsolete::test)) {
+        if (!samplesByNodeId.entrySet().stream().allMatch(isObsolete)
+                && samplesByNodeId.entrySet().removeIf(isObsolete)) {
             publishSamples();
         }
     }

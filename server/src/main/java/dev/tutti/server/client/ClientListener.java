@@ -109,7 +109,12 @@ public final class ClientListener {
                             channel,
                             settings,
                             shard.buffers(),
-                            () -> limiter.setEvictable(channel, false),
+                            () -> {
+                                limiter.setEvictable(channel, false);
+                                if (!limiter.isAdmitted(channel)) {
+                                    Sockets.abort(channel);
+                                }
+                            },
                             socket -> cql.openConnection(shard.index(), socket)));
         });
     }

@@ -77,11 +77,16 @@ public final class ConnectionLimiter {
 
     /** Sets whether an admitted channel may be closed to make room for a new one. */
     public synchronized void setEvictable(Channel channel, boolean isEvictable) {
-        if (isEvictable && addressByChannel.containsKey(channel)) {
+        if (isEvictable && isAdmitted(channel)) {
             evictableChannels.add(channel);
         } else {
             evictableChannels.remove(channel);
         }
+    }
+
+    /** Returns false as soon as channel is evicted, although it closes only later, on its own loop. */
+    public synchronized boolean isAdmitted(Channel channel) {
+        return addressByChannel.containsKey(channel);
     }
 
     /** Stops counting channel. Idempotent. */

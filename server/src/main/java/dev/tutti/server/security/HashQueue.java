@@ -32,7 +32,11 @@ final class HashQueue {
             String address,
             String roleKey,
             Supplier<@Nullable T> computation,
-            CompletableFuture<T> result) {}
+            CompletableFuture<T> result) {
+        Task<T> withClient(String newAddress, String newRoleKey) {
+            return new Task<>(sequence, newAddress, newRoleKey, computation, result);
+        }
+    }
 
     private final Executor thread = new ThreadPoolExecutor(
             0,
@@ -61,8 +65,7 @@ final class HashQueue {
      */
     <T> CompletableFuture<T> submitHashing(String address, String roleName, Supplier<@Nullable T> computation) {
         var result = new CompletableFuture<T>();
-        // The hash code bounds the size of the key, since the client chooses roleName.
-        String roleKey = address + "/" + roleName.hashCode();
+        String roleKey = createRoleKey(address, roleName);
         Task<?> refused = null;
         synchronized (this) {
             var task = new Task<T>(nextSequence++, address, roleKey, computation, result);
@@ -83,6 +86,26 @@ final class HashQueue {
                             new TimeoutException(MAX_QUEUED_HASHES + " password checks are already queued"));
         }
         return result;
+    }
+
+    /** Assigns the queued task of result, if any, to a further client that waits for it, if it then runs sooner. */
+    @SuppressWarnings("ReferenceEquality")
+    synchronized void promoteTask(CompletableFuture<?> result, String address, String roleName) {
+        tasks.replaceAll(task -> {
+            if (task.result() != result) {
+                return task;
+            }
+            Task<?> promoted = task.withClient(address, createRoleKey(address, roleName));
+            addRank(task, -1);
+            Task<?> first = taskOrder.compare(promoted, task) < 0 ? promoted : task;
+            addRank(first, 1);
+            return first;
+        });
+    }
+
+    /** The hash code bounds the size of the key, since the client chooses roleName. */
+    private static String createRoleKey(String address, String roleName) {
+        return address + "/" + roleName.hashCode();
     }
 
     private synchronized Task<?> removeFirstTask() {

@@ -95,12 +95,13 @@ public final class PasswordAuthenticator implements Authenticator {
         String storedHash = isAdministrator ? hashByAccount.get(Account.ADMIN) : passwordHash;
         String hash = storedHash == null ? ABSENT_ROLE_HASH : storedHash;
         LoginResult success = isAdministrator ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : LoginResult.ACCEPTED;
-        return checks.get(
-                        computeMac(hash + "$" + password),
-                        (_, _) -> (isAdministrator ? administratorHashes : roleHashes)
-                                .submitHashing(
-                                        clientAddress, roleName, () -> checkWithPenalty(password, hash) ? true : null))
-                .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
+        HashQueue queue = isAdministrator ? administratorHashes : roleHashes;
+        CompletableFuture<Boolean> check = checks.get(
+                computeMac(hash + "$" + password),
+                (_, _) -> queue.submitHashing(
+                        clientAddress, roleName, () -> checkWithPenalty(password, hash) ? true : null));
+        queue.promoteTask(check, clientAddress, roleName);
+        return check.thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
     }
 
     @Override

@@ -20,9 +20,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.Socket;
+import java.net.SocketException;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +129,36 @@ class ClientListenerTest {
         sockets.getFirst().close();
         waitUntil(() -> listener.getConnectionCount() < MAX_CONNECTIONS);
         assertEchoes(connect());
+    }
+
+    @Test
+    void evictsNoConnectionThatGotItsLoginResponse() throws Exception {
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        Callable<Void> client = () -> {
+            for (int count = 0; count < 50; count++) {
+                try (Socket socket = connect()) {
+                    if (tryLogin(socket)) {
+                        assertEchoes(socket);
+                    }
+                }
+            }
+            return null;
+        };
+
+        try (var executor = Executors.newCachedThreadPool()) {
+            for (Future<Void> result : executor.invokeAll(Collections.nCopies(4 * MAX_CONNECTIONS, client))) {
+                result.get();
+            }
+        }
+    }
+
+    private static boolean tryLogin(Socket socket) throws IOException {
+        try {
+            socket.getOutputStream().write(0);
+            return socket.getInputStream().read() == 0;
+        } catch (SocketException _) {
+            return false;
+        }
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +15,27 @@ class HashQueueTest {
     @CsvSource({"10.0.0.2, reports", "10.0.0.1, playlists"})
     void runsALoginBeforeTheGuessesThatFillTheQueue(String address, String roleName) {
         assertLoginPrecedesGuesses(address, roleName);
+    }
+
+    @Test
+    void runsSharedCheckAtRankOfItsBestClient() {
+        var queue = new HashQueue();
+        var start = new CompletableFuture<Boolean>();
+        var gate = new CompletableFuture<Boolean>();
+        var guessCount = new AtomicInteger();
+        for (int count = 0; count < 10; count++) {
+            queue.submitHashing("10.0.0.1", "app", () -> null).join();
+        }
+        var _ = queue.submitHashing("10.0.0.2", "reports", () -> (start.complete(true) && gate.join()) ? null : false);
+        start.join();
+        var _ = queue.submitHashing("10.0.0.2", "reports", guessCount::incrementAndGet);
+        CompletableFuture<Integer> login = queue.submitHashing("10.0.0.1", "app", guessCount::get);
+
+        queue.promoteTask(login, "10.0.0.3", "app");
+        queue.promoteTask(login, "10.0.0.1", "app");
+        gate.complete(true);
+
+        assertThat(login.join()).as("guesses before the login").isZero();
     }
 
     /** The guesses name the role reports and come from 10.0.0.1. */
