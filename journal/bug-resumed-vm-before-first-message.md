@@ -17,6 +17,10 @@ a value that had expired during the pause. The read did so at QUORUM too, which 
 **Cost.** Eight bytes and one reading of the clocks per response, and one more round trip for a write with a TTL. Scans, reads with a TTL, and writes with one copy take one more round trip at ONE; a write with more copies ends with
 the first remote acknowledgement, if that is sooner. On one machine the median of such a read was 304 µs, against 152 µs without a TTL. At the start of a partition such requests wait once per shard, for up to half of `requests.timeout`.
 
+A further test found that one slow peer then delayed every write with a TTL, so an exchange now asks two peers and takes the first answer.
+
+**Open.** That test also cut a node off before its pause. On resuming it still counted as cut off, skipped the exchange, and erased 96 of 120 rows. No fix was tried; a write that needs a remote replica could wait for the exchange in any case.
+
 **What no fix can cover.** A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off, which must serve ONE. [The guarantees](../docs/guarantees.md#the-fault-model) state this as an assumption.
 
 **The old schema** needs no check of its own. A paused member is silent, so a change that voids writes or rights does not succeed by default, and with

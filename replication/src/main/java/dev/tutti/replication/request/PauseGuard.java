@@ -72,7 +72,7 @@ final class PauseGuard {
     private void startCheckIfNeeded() {
         if (runningCheck == null && !nextWaiters.isEmpty()) {
             runningCheck = new Check();
-            runningCheck.askNode();
+            runningCheck.start();
         }
     }
 
@@ -101,13 +101,18 @@ final class PauseGuard {
         private boolean isCutOff;
         private boolean isAnswered;
 
-        void askNode() {
+        /** Asks two peers, so that a slow one delays no request. The next check asks the same two. */
+        void start() {
+            askNode();
+            int firstIndex = nodeIndex++;
+            sendRequest();
+            nodeIndex = firstIndex;
+        }
+
+        /** Returns false if no peer is alive. */
+        boolean sendRequest() {
             ClusterMetadata metadata = shard.metadata().get();
             NodeInfo node = selectLivePeer(metadata.getNodes());
-            nextStep = shard.loop().schedule(timeoutNanos / STEPS_PER_TIMEOUT, () -> {
-                nodeIndex++;
-                askNode();
-            });
             if (node != null) {
                 // The range with the shard's own index belongs to this shard, and spreads the shards over the peer's.
                 int range = shard.rpc().getLocalEndpoint().shard();
@@ -117,7 +122,16 @@ final class PauseGuard {
                                 .exceptionally(_ -> Long.MIN_VALUE)
                                 .thenAccept(this::handleAnswer));
             }
-            if (!isCutOff && (node == null || stepCount++ == MAX_AWAITED_STEP_COUNT)) {
+            return node != null;
+        }
+
+        void askNode() {
+            nextStep = shard.loop().schedule(timeoutNanos / STEPS_PER_TIMEOUT, () -> {
+                nodeIndex++;
+                askNode();
+            });
+            boolean isSent = sendRequest();
+            if (!isCutOff && (!isSent || stepCount++ == MAX_AWAITED_STEP_COUNT)) {
                 isCutOff = true;
                 waiters.addAll(takeNextWaiters());
                 shard.loop().execute(() -> releaseWaiters(false));

@@ -135,6 +135,38 @@ class KnownIssuesTest {
                 .containsExactly(1);
     }
 
+    @Test
+    @ExpectedFailure("the previous value or the new one")
+    void keepsRowAfterTtlWriteOfNodeThatWasCutOffBeforeItsPause() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode resumed = scenario.getNode(2);
+        CqlClient client = connectClient(scenario, 2);
+        executeStatement(scenario, client, CREATE_TABLE);
+        executeStatement(scenario, client, INSERT_FIRST);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
+        executeStatement(scenario, client, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(
+                        message -> !message.isLocal() && !message.getRpcMethod().isEmpty());
+        resumed.getProcess().pause();
+        resumed.getMachine().getClock().setRate(0, false);
+        scenario.simulation.runFor(Duration.ofMinutes(1));
+        resumed.getMachine().getClock().setRate(1, false);
+        resumed.getProcess().resume();
+
+        scenario.simulation.await(
+                client.execute(ConsistencyLevel.QUORUM, INSERT_SECOND + " USING TTL 60", scenario.getTimestamp()));
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        runWithClockOffset(scenario, 0);
+
+        assertThat(executeStatement(scenario, client, SELECT))
+                .as("the previous value or the new one")
+                .hasSize(1);
+    }
+
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
         scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(offsetMicros));
         scenario.simulation.runFor(SETTLE_TIME);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that was paused with all its clocks gets a request before any gossip or round has reached it. */
 class ResumedMachineTest {
@@ -93,6 +94,18 @@ class ResumedMachineTest {
                         .await(writer.execute(ConsistencyLevel.QUORUM, SELECT))
                         .values())
                 .containsExactly(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void delaysNoWriteWithTtlForOneSlowPeer(int slowNodeIndex) {
+        scenario.getNode(slowNodeIndex).getProcess().pause();
+        long startNanos = scenario.simulation.getNowNanos();
+
+        requireSuccess(ConsistencyLevel.QUORUM, INSERT);
+
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(5));
     }
 
     @Test
