@@ -12,10 +12,12 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -366,6 +368,27 @@ class TopologyEventTest {
 
         assertThat(java.getConnection().getInFlightCount()).isEqualTo(expectedInFlightCount);
         assertThat(java.receiveAll()).hasAtLeastOneElementOfType(SchemaChange.class);
+    }
+
+    @Nested
+    class TopologyKnownIssuesTest {
+        @Test
+        @ExpectedFailure("events after the driver applied the rows")
+        void sendsDownAfterBlockedNodeJsDriverHasAppliedThePeerRows() {
+            TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
+            announceStatus(NodeStatus.DRAINING, 2);
+            announceStatus(NodeStatus.DOWN, 2);
+            receiveEvents(control);
+            control.select(SELECT_PEERS);
+            // A blocked driver handles these events before the rows, and so discards DOWN.
+            receiveEvents(control);
+
+            control.send(control.encode(1, new Query("SELECT data_center FROM system.local")));
+
+            assertThat(receiveEvents(control))
+                    .as("events after the driver applied the rows")
+                    .contains("DOWN /10.0.0.2:9042");
+        }
     }
 
     private TestClient registerForSchemaEvents(String javaDriverVersion) {
