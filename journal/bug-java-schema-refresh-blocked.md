@@ -31,3 +31,5 @@ the connection at once. A new session works.
 **Tests.** In `TopologyEventTest`: `keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent`,
 `drainingNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent`, `closesEarlyJavaControlConnectionForRingChangeOnlyAfterSchemaRefresh` and
 `delaysSchemaChangeResponseOnlyForJavaDriver4WhileANodeDrains`. `DriverKnownIssuesTest` shows the open case.
+
+**Also open.** A model-run test blocked the refresh without a crash: another client changed the schema, the control node got SIGTERM, and the session sent its own schema statement within 0.7 s. No fix has been tried.

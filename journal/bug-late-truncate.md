@@ -48,4 +48,4 @@ carried a later one. A statement that TCP retransmits to a machine that was paus
 **What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
 a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written. The same holds for a second delayed statement after a refusal on that connection, which equals the repeat of a client whose clock has fallen behind.
 
-**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; `KnownIssuesTest.keepsWriteThatFollowsTimeoutOfDelayedTruncate` for the rest.
+**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; three expected failures in `KnownIssuesTest` for the rest.

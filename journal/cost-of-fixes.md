@@ -18,7 +18,7 @@ The medians at saturation differ by 8.5%, but steal disturbed the last three run
 The p99 at 110,000 operations/s, measured without steal, is unchanged.
 
 Outside that workload, an [export](bug-csv-value-changes.md) takes 1.5 times as long, and a [read with a TTL at ONE](bug-resumed-vm-before-first-message.md) and a [very large response](bug-torn-large-response.md) up to twice as long.
-A snapshot [reads all of its files](bug-snapshot-damaged-base.md).
+A [write with a TTL](bug-resumed-vm-before-first-message.md) takes one more round trip. A snapshot [reads all of its files](bug-snapshot-damaged-base.md).
 
 ## Availability
 
@@ -32,6 +32,10 @@ Each bug's file has its cost. These matter most:
 | A process restarts just after another node failed | [It serves about 10 s later](bug-old-disk-with-marker.md) |
 | An acceptor changes its address while another is down | [It waits](bug-copy-votes-beside-original.md) |
 | A node has reached no peer for 10 s | [It refuses the requests that need its clock](bug-cut-off-drifting-clock.md) |
+| Of three nodes, two lose their link and the third has a wrong clock | [None coordinates](bug-stale-clock-samples.md) |
+| A `TRUNCATE` or `DROP` starts over 1.9 s late, and its table is being written | [It is refused](bug-late-truncate.md) |
+| Values of many MiB are repaired on a small heap | [Reads of such values can fail](bug-small-heap-hostile-load.md) |
+| A node stays drained while schemas change | [A Java driver 4 can time out](bug-java-schema-refresh-blocked.md) on its own schema statements: 13 of 40 in one run |
 | The other replicas are rebuilding or unconfirmed | [`remove-node` is refused](bug-remove-node-counts-empty-replica.md) |
 | A majority of the acceptors is down | [Snapshots and restores are refused](bug-snapshot-stale-schema.md) |
 | A sector of the unflushed log is unreadable | [The node does not start](bug-read-error-deletes-files.md) |

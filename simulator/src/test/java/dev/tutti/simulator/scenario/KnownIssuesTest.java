@@ -125,10 +125,42 @@ class KnownIssuesTest {
         long sendMicros = scenario.getTimestamp();
         scenario.simulation.runFor(Duration.ofSeconds(2));
 
-        executeStatement(scenario, client, INSERT_FIRST);
         // The network delivers the connection's first statement only now.
+        assertLateTruncateKeepsWrite(scenario, connectClient(scenario, 0), sendMicros);
+    }
+
+    @Test
+    @ExpectedFailure("value written after the client's timeout")
+    void keepsWriteThatPrecedesRetryOfTruncateOnBusyConnection() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        executeStatement(scenario, client, CREATE_TABLE);
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofSeconds(4));
+        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, SELECT, scenario.getTimestamp()));
+
+        assertLateTruncateKeepsWrite(scenario, client, sendMicros);
+    }
+
+    @Test
+    @ExpectedFailure("value written after the client's timeout")
+    void keepsWriteThatPrecedesRetransmissionOfTruncateToResumedNode() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        executeStatement(scenario, client, CREATE_TABLE);
+        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, SELECT, scenario.getTimestamp()));
+        pauseWithClocks(scenario, scenario.getNode(0));
+        long sendMicros = scenario.getTimestamp();
+        runWithClockOffset(scenario, 0);
+
+        assertLateTruncateKeepsWrite(scenario, client, sendMicros);
+    }
+
+    private static void assertLateTruncateKeepsWrite(Scenario scenario, CqlClient truncatingClient, long sendMicros) {
+        CqlClient client = connectClient(scenario, 1);
+        executeStatement(scenario, client, INSERT_FIRST);
         scenario.simulation.await(
-                connectClient(scenario, 0).execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs", sendMicros));
+                truncatingClient.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs", sendMicros));
 
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("value written after the client's timeout")
@@ -151,11 +183,7 @@ class KnownIssuesTest {
                 .getNetwork()
                 .setDropFilter(
                         message -> !message.isLocal() && !message.getRpcMethod().isEmpty());
-        resumed.getProcess().pause();
-        resumed.getMachine().getClock().setRate(0, false);
-        scenario.simulation.runFor(Duration.ofMinutes(1));
-        resumed.getMachine().getClock().setRate(1, false);
-        resumed.getProcess().resume();
+        pauseWithClocks(scenario, resumed);
 
         scenario.simulation.await(
                 client.execute(ConsistencyLevel.QUORUM, INSERT_SECOND + " USING TTL 60", scenario.getTimestamp()));
@@ -165,6 +193,32 @@ class KnownIssuesTest {
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("the previous value or the new one")
                 .hasSize(1);
+    }
+
+    @Test
+    @ExpectedFailure("error for the time of an unconfirmed clock")
+    void refusesCurrentTimeOfNodeThatHasLongBeenCutOff() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        executeStatement(scenario, client, "CREATE TABLE music.events (key int PRIMARY KEY, id timeuuid)");
+        scenario.simulation.getNetwork().setDropFilter(message -> !message.isLocal());
+        scenario.getNode(0).getMachine().getClock().setRate(1.08, false);
+        scenario.simulation.runFor(Duration.ofMinutes(1));
+
+        CqlResponse response = scenario.simulation.await(client.execute(
+                ConsistencyLevel.ONE, "INSERT INTO music.events (key, id) VALUES (1, now())", scenario.getTimestamp()));
+
+        assertThat(response.message())
+                .as("error for the time of an unconfirmed clock")
+                .contains("clock");
+    }
+
+    private static void pauseWithClocks(Scenario scenario, SimulatedNode node) {
+        node.getProcess().pause();
+        node.getMachine().getClock().setRate(0, false);
+        scenario.simulation.runFor(Duration.ofMinutes(1));
+        node.getMachine().getClock().setRate(1, false);
+        node.getProcess().resume();
     }
 
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
