@@ -12,6 +12,6 @@ no timestamp and no expiry time. It reads at the earliest possible time, and ref
 **Rejected.** Refusing all requests would end ONE's availability in a partition, although drivers send their own timestamps.
 
 **Cost.** After 10 s without any peer, writes with a TTL or without a client's timestamp get `IsBootstrapping`. That includes the survivor of two nodes.
-`now()` and `TTL()` still use the local clock.
+`now()` and `TTL()` [followed later](bug-isolated-node-stores-drifted-now.md).
 
 **Test.** `ClockDriftTest.isolatedNodeRefusesOnlyWhatNeedsItsClock`.

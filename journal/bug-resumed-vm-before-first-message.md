@@ -19,7 +19,7 @@ the first remote acknowledgement, if that is sooner. On one machine the median o
 
 A further test found that one slow peer then delayed every write with a TTL, so an exchange now asks two peers and takes the first answer.
 
-**Open.** That test also cut a node off before its pause. On resuming it still counted as cut off, skipped the exchange, and erased 96 of 120 rows. No fix was tried; a write that needs a remote replica could wait for the exchange in any case.
+A node that was cut off before its pause needed [a third fix](bug-cut-off-state-survives-pause.md).
 
 **What no fix can cover.** A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off, which must serve ONE. [The guarantees](../docs/guarantees.md#the-fault-model) state this as an assumption.
 

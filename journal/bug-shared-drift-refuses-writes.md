@@ -14,4 +14,8 @@
 
 **Cost.** After a correct slew of all clocks by over `cluster.max_clock_offset`, purging is late by that amount for an hour.
 
+**A false alarm.** One later rerun ended with every node refusing requests. The test machine's own wall clock had been stepped: the run took 179 s by it and 151 s by
+the monotonic clock, and 11 s of that difference arose in its last 32 s. Clocks that jump together are refused for 20 s by design, and the script reported only its last failure.
+A step of 11 s on all nodes gives the same error and status for 20 s, in b18cc03 too.
+
 **Test.** `ClockDriftTest.sharedSlewEndsWithItsCorrection`.

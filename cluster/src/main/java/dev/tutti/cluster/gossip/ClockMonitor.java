@@ -32,8 +32,10 @@ public final class ClockMonitor {
      * @param estimateOriginMicros the peer's estimate of the cluster clock minus the elapsed time
      * @param sendMicros the elapsed time at which the exchange began
      * @param driftMicros the value of the drift bound when it ended
+     * @param excessErrorMicros by how much the possible error of originMicros exceeds that of a prompt exchange
      */
-    private record Sample(long originMicros, long estimateOriginMicros, long sendMicros, long driftMicros) {}
+    private record Sample(
+            long originMicros, long estimateOriginMicros, long sendMicros, long driftMicros, long excessErrorMicros) {}
 
     private final Clock clock;
     private final long maxOffsetMicros;
@@ -86,8 +88,9 @@ public final class ClockMonitor {
 
     /** Returns the latest time that more than half of this node and the measured peers have reached by either clock. */
     long computeMajorityMicros() {
-        LongStream peerOrigins =
-                Stream.of(samples).mapToLong(sample -> Math.max(sample.originMicros(), sample.estimateOriginMicros()));
+        LongStream peerOrigins = Stream.of(samples)
+                .mapToLong(sample ->
+                        Math.max(sample.originMicros(), sample.estimateOriginMicros()) - sample.excessErrorMicros());
         long[] sorted = LongStream.concat(peerOrigins, LongStream.of(measureLocalClock()))
                 .sorted()
                 .toArray();
@@ -165,7 +168,8 @@ public final class ClockMonitor {
     }
 
     private boolean confirms(Sample sample, long localSample) {
-        return sample.sendMicros() >= minSendMicros.get() && agrees(sample.originMicros(), localSample);
+        return sample.sendMicros() >= minSendMicros.get()
+                && Math.abs(sample.originMicros() - localSample) <= maxOffsetMicros - sample.excessErrorMicros();
     }
 
     private boolean isConfirmed(Sample[] peerSamples, long localSample) {
@@ -217,31 +221,44 @@ public final class ClockMonitor {
     public void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
-            samples = new Sample[] {createSample(announcedSample, announcedSample, getElapsedMicros())};
+            samples = new Sample[] {createSample(announcedSample, announcedSample, getElapsedMicros(), 0)};
         }
         isOnlyMember = newValue;
     }
 
-    /** Records a peer's clocks, read between sendNanos and now. A slow exchange says too little and is ignored. */
+    /**
+     * Records a peer's clocks, read between sendNanos and now. A slow exchange is ignored if the verdict depends on when in
+     * that time they were read.
+     */
     void recordSample(int nodeId, long peerWallMicros, long peerEstimateMicros, long sendNanos) {
         long roundTripNanos = clock.getMonotonicNanos() - sendNanos;
-        if (TimeUnit.NANOSECONDS.toMicros(roundTripNanos) <= maxOffsetMicros / 2) {
-            continueDriftBound(getElapsedMicros(), tickTimeoutMicros);
-            long readMicros = toElapsedMicros(sendNanos + roundTripNanos / 2);
-            samplesByNodeId.putLast(
-                    nodeId,
-                    createSample(
-                            peerWallMicros - readMicros, peerEstimateMicros - readMicros, toElapsedMicros(sendNanos)));
-            if (samplesByNodeId.size() > MAX_SAMPLE_COUNT) {
-                samplesByNodeId.pollFirstEntry();
-            }
-            publishSamples();
+        long readMicros = toElapsedMicros(sendNanos + roundTripNanos / 2);
+        long excessErrorMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(roundTripNanos) - maxOffsetMicros / 2) / 2;
+        long offsetMicros = Math.abs(peerWallMicros - readMicros - measureLocalClock());
+        if (Math.abs(offsetMicros - maxOffsetMicros) < excessErrorMicros) {
+            return;
         }
+        continueDriftBound(getElapsedMicros(), tickTimeoutMicros);
+        samplesByNodeId.putLast(
+                nodeId,
+                createSample(
+                        peerWallMicros - readMicros,
+                        peerEstimateMicros - readMicros,
+                        toElapsedMicros(sendNanos),
+                        excessErrorMicros));
+        if (samplesByNodeId.size() > MAX_SAMPLE_COUNT) {
+            samplesByNodeId.pollFirstEntry();
+        }
+        publishSamples();
     }
 
-    private Sample createSample(long originMicros, long estimateOriginMicros, long sendMicros) {
+    private Sample createSample(long originMicros, long estimateOriginMicros, long sendMicros, long excessErrorMicros) {
         return new Sample(
-                originMicros, estimateOriginMicros, sendMicros, driftBound.getDriftMicros(getElapsedMicros()));
+                originMicros,
+                estimateOriginMicros,
+                sendMicros,
+                driftBound.getDriftMicros(getElapsedMicros()),
+                excessErrorMicros);
     }
 
     /** Also removes the samples that are so old that they would confirm more than the tolerated drift. */

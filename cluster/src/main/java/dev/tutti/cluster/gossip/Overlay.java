@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
  * Chooses a node's few gossip neighbours. The members stand on a circle in which racks alternate, so a node is probed
  * from other racks and a lost rack is noticed all at once. Chords of growing length keep the diameter logarithmic.
  */
-final class Overlay {
+public final class Overlay {
     private static final int PROBED_COUNT = 2;
     private static final int MAX_PROBED_COUNT = 16;
     private static final int FIRST_CHORD_LENGTH = 3;
@@ -35,6 +35,11 @@ final class Overlay {
     private final List<Integer> successorIds;
 
     Overlay(List<NodeInfo> members, int localNodeId) {
+        successorIds = listSuccessorIds(members, localNodeId);
+    }
+
+    /** Returns the members other than localNodeId, in circle order from it. */
+    public static List<Integer> listSuccessorIds(List<NodeInfo> members, int localNodeId) {
         var rackSizes = new HashMap<String, Integer>();
         members.forEach(node -> rackSizes.merge(node.rack(), 1, Integer::sum));
         var placedCounts = new HashMap<String, Integer>();
@@ -44,9 +49,11 @@ final class Overlay {
             positions.add(new Position(rank / rackSizes.getOrDefault(node.rack(), 1), node.rack(), node.id()));
         }
         positions.sort(Comparator.comparingDouble(Position::angle).thenComparing(Position::rack));
-        successorIds = new ArrayList<>(positions.stream().map(Position::nodeId).toList());
+        var successorIds =
+                new ArrayList<>(positions.stream().map(Position::nodeId).toList());
         Collections.rotate(successorIds, -successorIds.indexOf(localNodeId));
         successorIds.removeIf(nodeId -> nodeId == localNodeId);
+        return successorIds;
     }
 
     Neighbours selectNeighbours(IntPredicate isHealthy) {

@@ -176,6 +176,44 @@ class ClusterClockTest implements Clock {
         assertThat(clock.getMicros()).isLessThan(START + 70 * SECOND);
     }
 
+    @ParameterizedTest
+    @CsvSource({"300, 300", "700, 700", "1200, 0", "0, 1200"})
+    void confirmsCorrectClockBySlowExchanges(long requestMillis, long responseMillis) {
+        recordSlowExchanges(requestMillis, responseMillis, 0);
+
+        assertThat(monitor.isTrusted()).isTrue();
+        assertThat(monitor.getUncertaintyMicros()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1200, 0, -1300", "0, 1200, 1300", "4000, 0, -2000"})
+    void confirmsNoErrorThatAsymmetricDelayHides(long requestMillis, long responseMillis, long peerErrorMillis) {
+        recordSlowExchanges(requestMillis, responseMillis, peerErrorMillis);
+
+        assertThat(monitor.isTrusted()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "60000, false"})
+    void replacesSampleOnlyByConclusiveExchange(long peerErrorMillis, boolean isTrustExpected) {
+        recordPeerErrors(0);
+
+        recordSlowExchanges(4000, 0, peerErrorMillis);
+
+        assertThat(monitor.isTrusted()).isEqualTo(isTrustExpected);
+    }
+
+    private void recordSlowExchanges(long requestMillis, long responseMillis, long peerErrorMillis) {
+        for (int count = 0; count < 30; count++) {
+            monitor.recordTick(MAX_OFFSET.toNanos());
+            long sendNanos = getMonotonicNanos();
+            elapsedMicros += requestMillis * 1_000;
+            long peerWallMicros = START + elapsedMicros + peerErrorMillis * 1_000;
+            elapsedMicros += responseMillis * 1_000;
+            monitor.recordSample(0, peerWallMicros, ClusterClock.UNKNOWN, sendNanos);
+        }
+    }
+
     private void startAndJump(long localErrorMicros, long... errorsMicros) {
         recordPeerErrors(0);
         clock.resumeFrom(0, Long.MAX_VALUE);

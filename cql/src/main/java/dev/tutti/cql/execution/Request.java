@@ -328,6 +328,15 @@ public final class Request {
         return wallMicros;
     }
 
+    /** Refuses a read or write if the clock may have drifted too far for action, which the error message names. */
+    public void requireConfirmedClock(String action) {
+        if (kind != RequestKind.OTHER && shard.getCluster().getClockUncertaintyMicros() > 0) {
+            throw new CqlException(
+                    ErrorCode.IS_BOOTSTRAPPING,
+                    "no peer has confirmed this node's clock recently, so it cannot " + action);
+        }
+    }
+
     public ConsistencyLevel getConsistency() {
         String name = QueryOptions.CONSISTENCY_NAMES.get(options.consistencyCode());
         return switch (name) {

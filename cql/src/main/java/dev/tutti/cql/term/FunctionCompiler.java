@@ -57,7 +57,8 @@ final class FunctionCompiler {
             case "token" -> createResult(compileToken(), NativeType.BIGINT);
             case "now", "currenttimeuuid", "current_timeuuid" ->
                 compileGenerator(
-                        request -> request.getShard().generateTimeUuid(request.readWallMicros()), NativeType.TIMEUUID);
+                        request -> request.getShard().generateTimeUuid(readConfirmedMicros(request)),
+                        NativeType.TIMEUUID);
             case "uuid" -> compileGenerator(_ -> Values.ofUuid(UUID.randomUUID()), NativeType.UUID);
             case "currenttimestamp", "current_timestamp" -> compileCurrentInstant(NativeType.TIMESTAMP);
             case "currentdate", "current_date" -> compileCurrentInstant(NativeType.DATE);
@@ -138,7 +139,12 @@ final class FunctionCompiler {
     }
 
     private TypedTerm compileCurrentInstant(NativeType type) {
-        return compileGenerator(request -> encodeInstant(request.readWallMicros() / 1_000, type), type);
+        return compileGenerator(request -> encodeInstant(readConfirmedMicros(request) / 1_000, type), type);
+    }
+
+    private static long readConfirmedMicros(Request request) {
+        request.requireConfirmedClock("tell the current time");
+        return request.readWallMicros();
     }
 
     private static byte[] encodeInstant(long millis, NativeType type) {
@@ -205,11 +211,15 @@ final class FunctionCompiler {
     }
 
     private interface CellProperty {
-        byte @Nullable [] compute(AtomCursor cell, long nowSeconds);
+        byte @Nullable [] compute(AtomCursor cell, Request request);
     }
 
-    private static byte @Nullable [] computeTtl(AtomCursor cell, long nowSeconds) {
-        return cell.kind() == AtomKind.EXPIRING ? Values.ofInt((int) (cell.expirySeconds() - nowSeconds)) : null;
+    private static byte @Nullable [] computeTtl(AtomCursor cell, Request request) {
+        if (cell.kind() != AtomKind.EXPIRING) {
+            return null;
+        }
+        request.requireConfirmedClock("compute a remaining TTL");
+        return Values.ofInt((int) (cell.expirySeconds() - request.getNowSeconds()));
     }
 
     /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */
@@ -229,7 +239,7 @@ final class FunctionCompiler {
             var items = new ByteWriter().writeInt(0);
             int itemCount = 0;
             for (AtomCursor cell = row.openCells(column); row.nextCell(column); itemCount++) {
-                byte[] value = property.compute(cell, request.getNowSeconds());
+                byte[] value = property.compute(cell, request);
                 if (!isMultiCell) {
                     return value;
                 }

@@ -6,7 +6,6 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.parser.CqlParser.UsingContext;
 import dev.tutti.cql.parser.CqlParser.UsingOptionContext;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Table;
@@ -64,22 +63,14 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         if (ttlSeconds == 0) {
             return Atoms.NO_EXPIRY;
         }
-        requireConfirmedClock(request, "the expiry time of a TTL");
+        request.requireConfirmedClock("assign the expiry time of a TTL");
         return request.getNowSeconds() + ttlSeconds;
     }
 
     static long checkDefaultTimestamp(Request request, long defaultTimestamp) {
         if (request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
-            requireConfirmedClock(request, "a timestamp to a write that has none");
+            request.requireConfirmedClock("assign a timestamp to a write that has none");
         }
         return defaultTimestamp;
-    }
-
-    private static void requireConfirmedClock(Request request, String assignedValue) {
-        if (request.getShard().getCluster().getClockUncertaintyMicros() > 0) {
-            throw new CqlException(
-                    ErrorCode.IS_BOOTSTRAPPING,
-                    "no peer has confirmed this node's clock recently, so it cannot assign " + assignedValue);
-        }
     }
 }

@@ -103,8 +103,8 @@ abstract class Attempt implements ReplicaResponder {
         if (!coordinator.shard.cluster().isClockTrusted()) {
             failForUntrustedClock();
         } else if (coordinator.pauseGuard.canCheckClock()) {
-            coordinator.pauseGuard.checkClock(isClockBehind -> {
-                if (isClockBehind) {
+            coordinator.pauseGuard.checkClock(verdict -> {
+                if (verdict == PauseGuard.Verdict.BEHIND) {
                     failForUntrustedClock();
                 }
                 receive(route.localSlot, status, detail, result);

@@ -1,13 +1,17 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.gossip.Overlay;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,13 +20,25 @@ import org.jspecify.annotations.Nullable;
  * share one exchange with a peer. Confined to the shard's event loop.
  */
 final class PauseGuard {
-    interface Waiter {
-        void handleVerdict(boolean isClockBehind);
+    enum Verdict {
+        CONFIRMED,
+        BEHIND,
+        UNANSWERED
     }
+
+    interface Waiter {
+        void handleVerdict(Verdict verdict);
+    }
+
+    /** The answer to an exchange before minExchangeIndex may be from before a pause. */
+    private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long startNanos, long startWallMicros) {}
 
     /** Returns {@link dev.tutti.cluster.gossip.ClusterClock#getMinWallMicros}. */
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
             new RpcMethod<>("replica.clock", Boolean.class, Long.class);
+
+    /** From this protocol version on, every node has {@link #READ_CLOCK}. */
+    private static final int READ_CLOCK_PROTOCOL_VERSION = 4;
 
     /** Within a request's timeout, this many nodes can be asked in turn. */
     private static final int STEPS_PER_TIMEOUT = 40;
@@ -34,18 +50,31 @@ final class PauseGuard {
     private final long timeoutNanos;
     private final long maxLagMicros;
 
-    /** They came after the running check began, whose answer may be from before a pause. */
-    private List<Waiter> nextWaiters = new ArrayList<>();
+    private final Queue<Check> checks = new ArrayDeque<>();
 
-    private @Nullable Check runningCheck;
+    /** Racks alternate in this list, so that the loss of one leaves no long run of dead peers. */
+    private List<NodeInfo> peers = List.of();
+
+    private long peersEpoch = -1;
     private int nodeIndex;
+    private long exchangeCount;
+    private long lastAnsweredIndex = -1;
+    private long stepCount;
+
+    /** Null unless an answer is awaited. */
+    private @Nullable Cancellable nextStep;
+
+    /** A check has ended unanswered since the last answer. */
+    private boolean isCutOff;
+
+    /** The only answers since then came from peers that lack {@link #READ_CLOCK}, so those have to suffice. */
+    private boolean reachesOnlyOldPeers;
 
     PauseGuard(ShardContext shard, long timeoutNanos, long maxClockOffsetMicros) {
         this.shard = shard;
         this.timeoutNanos = timeoutNanos;
         // Each of two trusted clocks may be off by the allowed offset.
         maxLagMicros = 2 * maxClockOffsetMicros;
-        nodeIndex = shard.cluster().getLocalNodeId();
         shard.rpc()
                 .register(
                         READ_CLOCK,
@@ -58,100 +87,123 @@ final class PauseGuard {
         return peerMinWallMicros > shard.getWallMicros() + maxLagMicros;
     }
 
-    /** Returns whether there is a peer to wait for. A node that is cut off answers without one. */
+    boolean hasPeers() {
+        return shard.metadata().get().getNodes().size() > 1;
+    }
+
+    /** Returns whether an answer is likely. The result may be from before a pause. */
     boolean canCheckClock() {
-        return shard.metadata().get().getNodes().size() > 1 && (runningCheck == null || !runningCheck.isCutOff);
+        return !isCutOff && selectLivePeer() != null;
     }
 
-    /** Calls waiter once a peer has answered a request that was sent after this call, or the node counts as cut off. */
+    /** Calls waiter once a peer has answered a request that was sent after this call, or after half of the timeout. */
     void checkClock(Waiter waiter) {
-        nextWaiters.add(waiter);
-        startCheckIfNeeded();
+        long startNanos = shard.getMonotonicNanos();
+        checks.add(new Check(
+                waiter, exchangeCount, stepCount + MAX_AWAITED_STEP_COUNT, startNanos, shard.getWallMicros()));
+        startExchangeIfNeeded();
     }
 
-    private void startCheckIfNeeded() {
-        if (runningCheck == null && !nextWaiters.isEmpty()) {
-            runningCheck = new Check();
-            runningCheck.start();
+    /** Asks two peers, so that a slow one delays no request. The next exchange asks the same two. */
+    private void startExchangeIfNeeded() {
+        if (nextStep == null && !checks.isEmpty()) {
+            scheduleStep();
+            long exchangeIndex = exchangeCount++;
+            sendRequest(selectLivePeer(), exchangeIndex);
+            int firstIndex = nodeIndex++;
+            sendRequest(selectLivePeer(), exchangeIndex);
+            nodeIndex = firstIndex;
         }
     }
 
-    private List<Waiter> takeNextWaiters() {
-        List<Waiter> waiters = nextWaiters;
-        nextWaiters = new ArrayList<>();
-        return waiters;
+    private void scheduleStep() {
+        nextStep = shard.loop().schedule(timeoutNanos / STEPS_PER_TIMEOUT, this::runStep);
+    }
+
+    /** Asks one more peer. The steps go on until one answers, also when no check is left. */
+    private void runStep() {
+        scheduleStep();
+        stepCount++;
+        nodeIndex++;
+        NodeInfo peer = selectLivePeer();
+        // That all peers are down may be from before a pause, too.
+        sendRequest(peer == null && !checks.isEmpty() ? getSelectedPeer() : peer, exchangeCount++);
+        while (!checks.isEmpty() && checks.element().lastStep() <= stepCount) {
+            isCutOff = true;
+            completeCheck(checks.remove(), shard.getWallMicros(), Verdict.UNANSWERED);
+        }
     }
 
     /** Returns the live peer at or after nodeIndex, and moves that index to it. */
-    private @Nullable NodeInfo selectLivePeer(List<NodeInfo> nodes) {
-        for (int count = 0; count < nodes.size(); count++, nodeIndex++) {
-            NodeInfo node = nodes.get(Math.floorMod(nodeIndex, nodes.size()));
-            if (node.id() != shard.cluster().getLocalNodeId() && shard.cluster().isAlive(node.id())) {
-                return node;
+    private @Nullable NodeInfo selectLivePeer() {
+        ClusterMetadata metadata = shard.metadata().get();
+        if (peersEpoch != metadata.getEpoch()) {
+            peersEpoch = metadata.getEpoch();
+            peers = Overlay.listSuccessorIds(
+                            metadata.getNodes(), shard.cluster().getLocalNodeId())
+                    .stream()
+                    .map(metadata::requireNode)
+                    .toList();
+        }
+        for (int count = 0; count < peers.size(); count++, nodeIndex++) {
+            NodeInfo peer = getSelectedPeer();
+            if (peer != null && shard.cluster().isAlive(peer.id())) {
+                return peer;
             }
         }
         return null;
     }
 
-    /** Asks one more node per step until one answers, also after it has released its waiters. */
-    private final class Check {
-        private final List<Waiter> waiters = takeNextWaiters();
-        private Cancellable nextStep = () -> {};
-        private int stepCount;
-        private boolean isCutOff;
-        private boolean isAnswered;
+    private @Nullable NodeInfo getSelectedPeer() {
+        return peers.isEmpty() ? null : peers.get(Math.floorMod(nodeIndex, peers.size()));
+    }
 
-        /** Asks two peers, so that a slow one delays no request. The next check asks the same two. */
-        void start() {
-            askNode();
-            int firstIndex = nodeIndex++;
-            sendRequest();
-            nodeIndex = firstIndex;
+    private void sendRequest(@Nullable NodeInfo peer, long exchangeIndex) {
+        if (peer == null) {
+            return;
         }
-
-        /** Returns false if no peer is alive. */
-        boolean sendRequest() {
-            ClusterMetadata metadata = shard.metadata().get();
-            NodeInfo node = selectLivePeer(metadata.getNodes());
-            if (node != null) {
-                // The range with the shard's own index belongs to this shard, and spreads the shards over the peer's.
-                int range = shard.rpc().getLocalEndpoint().shard();
-                shard.loop()
-                        .requireSuccess(shard.rpc()
-                                .call(metadata.getEndpoint(node.id(), range), READ_CLOCK, true, timeoutNanos)
-                                .exceptionally(_ -> Long.MIN_VALUE)
-                                .thenAccept(this::handleAnswer));
+        // The range with the shard's own index belongs to this shard, and spreads the shards over the peer's.
+        int range = shard.rpc().getLocalEndpoint().shard();
+        var call =
+                shard.rpc().call(shard.metadata().get().getEndpoint(peer.id(), range), READ_CLOCK, true, timeoutNanos);
+        shard.loop().requireSuccess(call.handle((peerMinWallMicros, failure) -> {
+            if (failure == null && peerMinWallMicros != Long.MIN_VALUE) {
+                reachesOnlyOldPeers = false;
+                handleAnswer(exchangeIndex, peerMinWallMicros);
+            } else if (failure != null && (isCutOff || reachesOnlyOldPeers) && isFromOldPeer(failure)) {
+                reachesOnlyOldPeers = true;
+                handleAnswer(exchangeIndex, Long.MIN_VALUE);
             }
-            return node != null;
-        }
+            return null;
+        }));
+    }
 
-        void askNode() {
-            nextStep = shard.loop().schedule(timeoutNanos / STEPS_PER_TIMEOUT, () -> {
-                nodeIndex++;
-                askNode();
-            });
-            boolean isSent = sendRequest();
-            if (!isCutOff && (!isSent || stepCount++ == MAX_AWAITED_STEP_COUNT)) {
-                isCutOff = true;
-                waiters.addAll(takeNextWaiters());
-                shard.loop().execute(() -> releaseWaiters(false));
-            }
-        }
+    private boolean isFromOldPeer(Throwable failure) {
+        return shard.metadata().get().getProtocolVersion() < READ_CLOCK_PROTOCOL_VERSION
+                && failure instanceof RpcException rpcFailure
+                && rpcFailure.isMethodUnknown();
+    }
 
-        private void handleAnswer(long peerMinWallMicros) {
-            if (!isAnswered && peerMinWallMicros != Long.MIN_VALUE) {
-                isAnswered = true;
-                nextStep.cancel();
-                runningCheck = null;
-                releaseWaiters(isClockBehind(peerMinWallMicros));
-                startCheckIfNeeded();
-            }
+    private void handleAnswer(long exchangeIndex, long peerMinWallMicros) {
+        if (exchangeIndex <= lastAnsweredIndex) {
+            return;
         }
+        lastAnsweredIndex = exchangeIndex;
+        isCutOff = false;
+        while (!checks.isEmpty() && checks.element().minExchangeIndex() <= exchangeIndex) {
+            completeCheck(checks.remove(), peerMinWallMicros, Verdict.CONFIRMED);
+        }
+        if (nextStep != null) {
+            nextStep.cancel();
+            nextStep = null;
+        }
+        startExchangeIfNeeded();
+    }
 
-        private void releaseWaiters(boolean isClockBehind) {
-            List<Waiter> released = List.copyOf(waiters);
-            waiters.clear();
-            released.forEach(waiter -> waiter.handleVerdict(isClockBehind));
-        }
+    /** Judges the wall clock as it was at the start of the check, since a correction does not reach the request's times. */
+    private void completeCheck(Check check, long referenceWallMicros, Verdict verdictUnlessBehind) {
+        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - check.startNanos());
+        boolean wasClockBehind = referenceWallMicros > check.startWallMicros() + elapsedMicros + maxLagMicros;
+        check.waiter().handleVerdict(wasClockBehind ? Verdict.BEHIND : verdictUnlessBehind);
     }
 }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 abstract class Request<T> {
     static final RequestFailure UNTRUSTED_CLOCK = RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
+    private static final RequestFailure CLOCK_CHECK_TIMEOUT = new RequestFailure.NotCoordinating(
+            "the write was not sent: requests.timeout expired while it waited for a peer's time, which a TTL needs");
+
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     final Coordinator coordinator;
@@ -24,6 +27,8 @@ abstract class Request<T> {
     private final PartitionKey key;
     private final long startNanos;
     private int attemptCount;
+    private boolean hasPassedClockCheck;
+    private boolean isAwaitingClockCheck;
     private @Nullable Attempt lastAttempt;
     private @Nullable Cancellable deadlineTimer;
 
@@ -58,16 +63,6 @@ abstract class Request<T> {
 
     final void start() {
         coordinator.inFlightCount++;
-        if (needsClockCheck() && coordinator.pauseGuard.canCheckClock()) {
-            coordinator.pauseGuard.checkClock(isClockBehind -> {
-                if (isClockBehind) {
-                    fail(UNTRUSTED_CLOCK);
-                } else {
-                    retry(UNTRUSTED_CLOCK);
-                }
-            });
-            return;
-        }
         RequestFailure refusal = tryAttempt(startNanos);
         if (refusal != null) {
             fail(refusal);
@@ -107,6 +102,8 @@ abstract class Request<T> {
     private void expire() {
         if (lastAttempt != null) {
             lastAttempt.expire();
+        } else if (isAwaitingClockCheck) {
+            fail(CLOCK_CHECK_TIMEOUT);
         }
     }
 
@@ -131,8 +128,42 @@ abstract class Request<T> {
                             + requiredCount + " are required"
                             + (route.isMoving ? ", both before and after a move" : ""));
         }
+        if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck() && coordinator.pauseGuard.hasPeers()) {
+            awaitClockCheck(route);
+            return null;
+        }
         attemptCount++;
         return startAttempt(table, route, aliveMask, nowNanos);
+    }
+
+    /**
+     * Starts over with the verdict. It waits even if this node counts as cut off, which may be from before a pause. Only a
+     * request that needs no peer goes on without an answer.
+     */
+    private void awaitClockCheck(Route route) {
+        isAwaitingClockCheck = true;
+        enforceDeadline();
+        coordinator.pauseGuard.checkClock(verdict -> {
+            isAwaitingClockCheck = false;
+            switch (verdict) {
+                case BEHIND -> fail(UNTRUSTED_CLOCK);
+                case CONFIRMED -> hasPassedClockCheck = true;
+                case UNANSWERED -> {
+                    hasPassedClockCheck =
+                            route.localSlot != Route.NO_SLOT && route.isSatisfied(consistency, 1 << route.localSlot);
+                    suspectRemoteReplicas(route);
+                }
+            }
+            retry(CLOCK_CHECK_TIMEOUT);
+        });
+    }
+
+    private void suspectRemoteReplicas(Route route) {
+        for (int slot = 0; slot < route.peers.length; slot++) {
+            if (slot != route.localSlot) {
+                coordinator.prober.suspectPeer(route.peers[slot]);
+            }
+        }
     }
 
     private int getAliveMask(Route route) {

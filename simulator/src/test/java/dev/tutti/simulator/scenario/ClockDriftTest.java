@@ -124,6 +124,26 @@ class ClockDriftTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO music.events (key, id) VALUES (1, now())",
+                "UPDATE music.events SET instant = currentTimestamp() WHERE key = 1",
+                "SELECT currentTime() FROM music.pairs WHERE key = 1",
+                "SELECT TTL(value) FROM music.pairs WHERE key = 1"
+            })
+    void refusesCurrentTimeOfNodeThatHasLongBeenCutOff(String text) {
+        requireSuccess(QUORUM, "CREATE TABLE music.events (key int PRIMARY KEY, id timeuuid, instant timestamp)");
+        requireSuccess(ALL, INSERT + "(1, 1) USING TTL 1000");
+        scenario.isolateNode(faultyNode);
+        clock.setRate(1.08, false);
+        scenario.simulation.runFor(Duration.ofMinutes(1));
+
+        CqlResponse response = scenario.simulation.await(client.execute(ONE, text, scenario.getTimestamp()));
+
+        assertThat(response.message()).contains(UNCONFIRMED_CLOCK);
+    }
+
+    @ParameterizedTest
     @CsvSource({"QUORUM", "ONE"})
     void nodePausedWithItsClocksAcknowledgesNoWriteByTheOldTime(ConsistencyLevel consistency) {
         faultyNode.getProcess().pause();

@@ -168,49 +168,20 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("the previous value or the new one")
-    void keepsRowAfterTtlWriteOfNodeThatWasCutOffBeforeItsPause() {
+    @ExpectedFailure("value that expired during the pause")
+    void returnsNoExpiredValueAtNodeThatWasCutOffBeforeItsPause() {
         var scenario = new Scenario(1, 3, 3);
-        SimulatedNode resumed = scenario.getNode(2);
         CqlClient client = connectClient(scenario, 2);
         executeStatement(scenario, client, CREATE_TABLE);
-        executeStatement(scenario, client, INSERT_FIRST);
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
-        executeStatement(scenario, client, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(
-                        message -> !message.isLocal() && !message.getRpcMethod().isEmpty());
-        pauseWithClocks(scenario, resumed);
+        scenario.isolateNode(scenario.getNode(2));
+        scenario.simulation.await(client.execute(ConsistencyLevel.ONE, INSERT_FIRST + " USING TTL 30"));
+        pauseWithClocks(scenario, scenario.getNode(2));
+        scenario.simulation.getNetwork().heal();
 
-        scenario.simulation.await(
-                client.execute(ConsistencyLevel.QUORUM, INSERT_SECOND + " USING TTL 60", scenario.getTimestamp()));
-        scenario.simulation.getNetwork().setDropFilter(_ -> false);
-        runWithClockOffset(scenario, 0);
+        CqlResponse response =
+                scenario.simulation.await(client.execute(ConsistencyLevel.ONE, SELECT + " WHERE key = 1"));
 
-        assertThat(executeStatement(scenario, client, SELECT))
-                .as("the previous value or the new one")
-                .hasSize(1);
-    }
-
-    @Test
-    @ExpectedFailure("error for the time of an unconfirmed clock")
-    void refusesCurrentTimeOfNodeThatHasLongBeenCutOff() {
-        var scenario = new Scenario(1, 3, 3);
-        CqlClient client = connectClient(scenario, 0);
-        executeStatement(scenario, client, "CREATE TABLE music.events (key int PRIMARY KEY, id timeuuid)");
-        scenario.simulation.getNetwork().setDropFilter(message -> !message.isLocal());
-        scenario.getNode(0).getMachine().getClock().setRate(1.08, false);
-        scenario.simulation.runFor(Duration.ofMinutes(1));
-
-        CqlResponse response = scenario.simulation.await(client.execute(
-                ConsistencyLevel.ONE, "INSERT INTO music.events (key, id) VALUES (1, now())", scenario.getTimestamp()));
-
-        assertThat(response.message())
-                .as("error for the time of an unconfirmed clock")
-                .contains("clock");
+        assertThat(response.values()).as("value that expired during the pause").isEmpty();
     }
 
     private static void pauseWithClocks(Scenario scenario, SimulatedNode node) {

@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -10,6 +11,9 @@ import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node that was paused with all its clocks gets a request before any gossip or round has reached it. */
 class ResumedMachineTest {
     private static final String INSERT = "INSERT INTO music.pairs (key, value) VALUES (1, 1) USING TTL 3";
+    private static final String UPDATE = "UPDATE music.pairs SET value = 2 WHERE key = 1";
     private static final String SELECT = "SELECT value FROM music.pairs WHERE key = 1";
 
     private final Scenario scenario = new Scenario(1, 3, 3);
@@ -52,16 +57,86 @@ class ResumedMachineTest {
     @ParameterizedTest
     @EnumSource(names = {"ONE", "QUORUM"})
     void storesNoWriteThatHasExpiredAlready(ConsistencyLevel consistency) {
-        requireSuccess(ConsistencyLevel.ALL, "UPDATE music.pairs SET value = 2 WHERE key = 1");
+        requireSuccess(ConsistencyLevel.ALL, UPDATE);
         pauseWithClocks();
 
-        CqlResponse response = executeStatement(consistency, INSERT + " AND TIMESTAMP " + scenario.getTimestamp());
+        requireRefusalWithoutErasure(client.execute(consistency, INSERT + " AND TIMESTAMP " + scenario.getTimestamp()));
+    }
+
+    private void requireRefusalWithoutErasure(CompletableFuture<CqlResponse> write) {
+        CqlResponse response = scenario.simulation.await(write);
         resumed.getMachine().getClock().setOffsetMicros(0);
         scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.simulation.getNetwork().heal();
         scenario.converge();
 
         assertThat(executeStatement(ConsistencyLevel.ALL, SELECT).values()).containsExactly(2);
         assertThat(response.error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"ONE", "QUORUM"})
+    void keepsRowAfterTtlWriteOfNodeThatWasCutOffBeforeItsPause(ConsistencyLevel consistency) {
+        requireSuccess(ConsistencyLevel.ALL, UPDATE);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
+        requireSuccess(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
+        pauseWithClocks(message -> message.getRpcMethod().equals("replica.clock"));
+
+        requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
+    }
+
+    @Test
+    void keepsRowAfterQuorumTtlWriteOfNodeThatResumesCutOff() {
+        requireSuccess(ConsistencyLevel.ALL, UPDATE);
+        scenario.isolateNode(resumed);
+        pauseWithClocks();
+
+        requireRefusalWithoutErasure(client.execute(ConsistencyLevel.QUORUM, INSERT, scenario.getTimestamp()));
+    }
+
+    @Test
+    void keepsRowIfClockIsCorrectedWhileTtlWriteAwaitsPeerTime() {
+        requireSuccess(ConsistencyLevel.ALL, UPDATE);
+        pauseWithClocks();
+        scenario.simulation.getNetwork().setDropFilter(message -> !message.isLocal());
+        var write = client.execute(ConsistencyLevel.QUORUM, INSERT, scenario.getTimestamp());
+        scenario.simulation.runFor(Duration.ofMillis(1));
+
+        resumed.getMachine().getClock().setOffsetMicros(0);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
+        scenario.simulation.runUntil(() -> resumed.getDataNode().getCluster().isClockTrusted());
+        assertThat(write).isNotDone();
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+
+        requireRefusalWithoutErasure(write);
+    }
+
+    @Test
+    void namesTimeoutOfTtlWriteThatGetsNoPeerTime() {
+        scenario.isolateNode(resumed);
+        long startNanos = scenario.simulation.getNowNanos();
+
+        assertThat(executeStatement(ConsistencyLevel.QUORUM, INSERT).message()).contains("requests.timeout");
+
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(2010));
+        scenario.simulation.runFor(Duration.ofMillis(1100));
+        assertThat(executeStatement(ConsistencyLevel.QUORUM, INSERT).error()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void acknowledgesTtlWriteAfterBriefPauseOfAllPeers() {
+        List<SimulatedNode> peers = List.of(scenario.getNode(0), scenario.getNode(1));
+        peers.forEach(peer -> peer.getProcess().pause());
+        var write = client.execute(ConsistencyLevel.QUORUM, INSERT);
+        scenario.simulation.runFor(Duration.ofMillis(1500));
+        peers.forEach(peer -> peer.getProcess().resume());
+
+        assertThat(scenario.simulation.await(write).message()).isEmpty();
     }
 
     @Test
@@ -114,7 +189,7 @@ class ResumedMachineTest {
         requireSuccess(ConsistencyLevel.ONE, INSERT);
         long startNanos = scenario.simulation.getNowNanos();
 
-        requireSuccess(ConsistencyLevel.ONE, INSERT);
+        requireSuccess(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (1)");
         assertThat(executeStatement(ConsistencyLevel.ONE, SELECT).values()).containsExactly(1);
 
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
@@ -122,15 +197,19 @@ class ResumedMachineTest {
     }
 
     private void pauseWithClocks() {
-        scenario.simulation
-                .getNetwork()
-                .setDropFilter(message -> !message.isLocal()
-                        && (message.target().shard() == Endpoint.CONTROL_SHARD
-                                || message.getRpcMethod().matches("(round|pull|transfer).*")));
+        pauseWithClocks(_ -> false);
+    }
+
+    private void pauseWithClocks(Predicate<Message> isDroppedUntilResumption) {
+        Predicate<Message> isGossipOrRepair = message -> !message.isLocal()
+                && (message.target().shard() == Endpoint.CONTROL_SHARD
+                        || message.getRpcMethod().matches("(round|pull|transfer).*"));
+        scenario.simulation.getNetwork().setDropFilter(isGossipOrRepair.or(isDroppedUntilResumption));
         scenario.simulation.runFor(Duration.ofMillis(20));
         resumed.getProcess().pause();
         resumed.getMachine().getClock().setRate(0, false);
         scenario.simulation.runFor(Duration.ofSeconds(5));
+        scenario.simulation.getNetwork().setDropFilter(isGossipOrRepair);
         resumed.getMachine().getClock().setRate(1, false);
         resumed.getProcess().resume();
     }

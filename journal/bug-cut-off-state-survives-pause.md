@@ -1,0 +1,27 @@
+# A node that was cut off and then paused erased rows with TTL writes
+
+**Found by** a model-run test of [an earlier fix](bug-resumed-vm-before-first-message.md), on real nodes.
+
+**Symptom.** A node lost its network, was paused with its clocks 1.5 s later, and resumed with a working network. Its QUORUM writes with a TTL failed, but were stored with an
+expiry in the past, and erased 96 of 120 rows.
+
+**Cause.** `PauseGuard` skipped the exchange with a peer while it counted the node as cut off. That state was from before the pause.
+
+**Fix.** Every write with a TTL waits for a peer's time that was asked for after it arrived, even from peers that gossip has as down. Without an answer, only a write that the
+node's own replica can satisfy is sent. The same test then erased 0 of 160 rows, at QUORUM and at ONE.
+
+Reading the code showed three related faults:
+
+- The verdict used the clock at the time of the answer, so a correction during the wait let the early expiry pass. It now uses the clock at the start of the wait.
+- Peers were asked in the order of their ids, one per 50 ms, so a lost rack with consecutive ids delayed the answer, and would now have refused writes. Racks alternate now.
+- A write whose timeout expired in the wait blamed the clock. The error now names the timeout.
+
+Nodes of b18cc03 cannot report their time. During an upgrade their refusal counts as an answer, once a wait has brought no other.
+
+**Cost.** In a node's first 10 s without a peer, each write with a TTL at ONE takes half of `requests.timeout`; later ones were refused already.
+If all its requests have a TTL, it answers `Unavailable` after 3 s instead of 2.25 s.
+
+**Open.** Until a peer's first answer, such a node still serves other requests at ONE by its old time. They erase nothing. It cannot tell a resumption from a partition that
+goes on, so the only fix is to delay every such request for as long as any partition lasts. That was rejected, not tried.
+
+**Tests.** `ResumedMachineTest`, `ClockCheckAvailabilityTest`.
