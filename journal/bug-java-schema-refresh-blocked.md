@@ -12,24 +12,19 @@ ScyllaDB's fork of the driver fixed the same defect as its issue 841.
 
 **Fix.**
 
-- After a schema event, a draining node keeps a Java 4 control connection until the driver has read `system_schema`, for at most 2 s.
-  So does the close that makes Java 4.0 to 4.14 read new tokens.
-- Meanwhile it sends no further schema event, which would postpone the refresh. The driver reads the whole schema on its next connection.
-- While any node drains, a schema change result to Java 4 is delayed by 0.5 s, so that its refresh follows the reconnection.
+- While another node serves, a draining node sends `REMOVED_NODE` for itself. The driver then opens its next control connection before it closes this one.
+  `UP` for port 0 follows, so the driver adds the node again even if no other accepts it, and is not [left without nodes](draining.md).
+- A refresh also fails in the instant in which the control node is removed. So the latest schema event is repeated 0.2 s before, which postpones any refresh past it.
+- Otherwise, a node closes a Java 4 control connection only after the refresh that follows a schema event, waiting at most 2 s, and sends no further one.
 
-**Rejected.** A `Void` result starts no refresh, but leaves the session's metadata outdated when the statement returns. A node that announces
-its own removal avoids most of the gap, but [can leave a session without nodes](draining.md).
+**Failed attempt.** The first fix had only the last rule, and delayed each schema change result by 0.5 s while any node drained. A model-run test still blocked the refresh in 5 of 5 rounds, by a
+statement of the session within 0.7 s of SIGTERM. And 13 of 40 statements exceeded the default timeout while a node stayed drained.
 
-**Cost.** The session leaves a draining node up to 2 s later. While a node is draining or drained, its schema statements take 1.6 s instead of
-1.1 s. On an overloaded host one took 2.3 s, which is above the driver's default timeout.
+**Rejected.** A `Void` result starts no refresh, but leaves the session's metadata outdated when the statement returns.
 
-**Still open.** No server can keep the connection through a crash or a network fault. The defect also remains for a refresh that the
-application requests during the reconnection, and for a schema statement in that second if the reconnection is slow or the session has a shorter
-`advanced.metadata.schema.debouncer.window`, as `tutti shell` does. A b18cc03 node that is stopped for its upgrade still closes
-the connection at once. A new session works.
+**Cost.** A schema statement that overlaps the move takes up to 0.2 s longer, plus the time to connect.
 
-**Tests.** In `TopologyEventTest`: `keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent`,
-`drainingNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent`, `closesEarlyJavaControlConnectionForRingChangeOnlyAfterSchemaRefresh` and
-`delaysSchemaChangeResponseOnlyForJavaDriver4WhileANodeDrains`. `DriverKnownIssuesTest` shows the open case.
+**Still open.** No server can keep the connection through a crash, a network fault or the stop of the last node, and no message clears the driver's state. A b18cc03 node that is stopped
+for its upgrade still closes the connection at once. A new session works.
 
-**Also open.** A model-run test blocked the refresh without a crash: another client changed the schema, the control node got SIGTERM, and the session sent its own schema statement within 0.7 s. No fix has been tried.
+**Tests.** In `TopologyEventTest`: `movesJavaControlConnectionAndPostponesTheSchemaRefreshBeforeClosing` and the four before it. `DriverKnownIssuesTest` shows the open case.

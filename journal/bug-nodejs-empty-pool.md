@@ -13,10 +13,10 @@ connection goes through them for every peer that has not served since it drained
 
 **What remains.** The steps take up to 5 s, and are lost if the control node is killed before `DOWN` and the drained node serves again before the driver has another. That was not observed.
 
-A second model-run test found an open case. The tracker assumes that the driver has applied the rows 200 ms after their read. If the application blocks its event loop for longer, the driver
-handles `DOWN` before the rows and discards it. With tasks of 230 ms, five of six sessions lost a node in two rolling restarts, and one failed 7 writes; with tasks of 50 ms none did. No fix has been tried.
-The likely one repeats `DOWN` when the next refresh reads `system.local`. `sendsDownAfterBlockedNodeJsDriverHasAppliedThePeerRows` is the expected failure.
+**A blocked event loop.** A second model-run test found a gap. The tracker assumed that the driver has applied the rows 200 ms after their read. If the application blocks its event loop for longer, the driver
+handles `DOWN` before the rows and discards it. With tasks of 230 ms, five of six sessions lost a node in two rolling restarts, and one failed 7 writes; with tasks of 50 ms none did.
+Each status is now repeated just before the response to the next read of the peers, when the earlier rows must have been applied. `UP` is sent only then.
 
-**Cost.** Two more reads of the node tables for such a control connection.
+**Cost.** Three more reads of the node tables for such a control connection.
 
-**Tests.** `TopologyEventTest.sendsDownForAnIgnoredNodeThatExitedWhileTheNodeJsControlConnectionMoved`, and the tests before and after it.
+**Tests.** `TopologyEventTest.sendsDownForAnIgnoredNodeThatExitedWhileTheNodeJsControlConnectionMoved`, and the tests before and after it; `sendsDownAfterBlockedNodeJsDriverHasAppliedThePeerRows`.

@@ -25,8 +25,8 @@ Node.js and gocql do not retry `IsBootstrapping`: a rolling restart at 500 write
 The node serves until a connection closes, and each driver gets the one signal after which it leaves in order. These were
 found in the drivers' sources.
 
-- **Java** finishes its requests only for a removed node. A node never announces its own removal; it closes the control
-  connection, and the next control node does. So a driver always keeps at least one node.
+- **Java** finishes its requests only for a removed node. A node's own removal only [moves the control
+  connection](bug-java-schema-refresh-blocked.md), and the next control node announces the lasting one. So a driver always keeps at least one node.
 - **Node.js** shares its control connection with requests and never removes that node, but stops using a node of another data
   center. The node tables say so to that connection only, and only after the event: a new client builds its ring once.
 - **Python** retries on a closed connection. Closing only while nothing is in flight means that nothing runs twice.
@@ -100,7 +100,7 @@ When a node drains:
 
 | Driver | Leaves because | Requests that fail |
 |---|---|---|
-| Java | Another node announces the draining one as removed, and as new once it is down | None |
+| Java | The control node announces the draining one as removed, and as new once it is down | None |
 | Node.js | The node tables show the draining node in the data center `<name>-draining` | None |
 | Python | The node closes the connection right after a response, or in a pause | None: the driver repeats what was on its way |
 | gocql and others | `system.peers` shows an alias of the node once, which is then removed. gocql stops selecting its address, and the connections close when idle | None with gocql 1.3. A client that ignores this is closed like Python after 5 s |

@@ -103,7 +103,7 @@ class CqlKnownIssuesTest {
 
     @Test
     @ExpectedFailure("response to an unrelated PREPARE")
-    void preparesForNodeJsAfterOldIdOfDroppedTable() {
+    void preparesForNodeJsConcurrentlyWithOldIdOfDroppedTable() {
         TestClient operator = node.connect();
         operator.run("CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE u (k int PRIMARY KEY)");
         // Like those of b18cc03, the id of another driver has no text checksum.
@@ -112,7 +112,9 @@ class CqlKnownIssuesTest {
         var client = new TestClient(node.simulation, node.loop, node.createService(CqlSettings.DEFAULTS));
         client.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
         client.call(TestClient.createExecute(outdated));
-        client.call(new Prepare("SELECT k FROM ks.t"));
+        // The next request has another stream id, so the client may have sent it before it read this response.
+        client.send(client.encode(2, new Prepare("SELECT k FROM ks.t")));
+        client.receiveFrame();
 
         assertThat(client.call(new Prepare("SELECT k FROM ks.u")))
                 .as("response to an unrelated PREPARE")

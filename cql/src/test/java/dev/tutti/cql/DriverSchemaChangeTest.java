@@ -140,6 +140,32 @@ class DriverSchemaChangeTest {
     }
 
     @Test
+    void preparesForNodeJsAfterOldIdOfDroppedTable() {
+        String select = "SELECT k FROM dropped WHERE k = ?";
+        operator.run("CREATE TABLE dropped (k int PRIMARY KEY)");
+        Prepared outdated = operator.prepare(select);
+        operator.run("DROP TABLE dropped");
+        TestClient client = connectAfterRestart(Driver.NODE_JS);
+        assertUnprepared(client, outdated);
+        assertThat(TestClient.formatError(client.call(new Prepare(select)))).startsWith("INVALID");
+
+        assertThat(client.call(new Prepare(SELECT_ALL))).isInstanceOf(Prepared.class);
+    }
+
+    @Test
+    void givesNodeJsNoOtherTypesIfItsPrepareFollowsAnUnrelatedInvalidOne() {
+        Prepared outdated = operator.prepare(UPDATE_NUMBER);
+        changeType("float");
+        TestClient client = connectAfterRestart(Driver.NODE_JS);
+        assertUnprepared(client, outdated);
+        client.send(client.encode(2, new Prepare("SELECT k FROM missing")));
+        client.receiveFrame();
+
+        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
+                .contains("clearPrepared");
+    }
+
+    @Test
     void givesNodeJsNoFewerFieldsThanItsIdHas() {
         byte[] newerId = connect(node.service, Driver.NODE_JS).prepare(UPDATE_POINT).preparedQueryId;
         // The field version ends the id.

@@ -1,5 +1,6 @@
 package dev.tutti.cql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.request.Query;
@@ -8,16 +9,15 @@ import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.StatusChangeEvent;
 import com.datastax.oss.protocol.internal.response.event.TopologyChangeEvent;
+import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -197,14 +197,14 @@ class TopologyEventTest {
     }
 
     @Test
-    void neverRemovesTheLocalNodeOrAllNodes() {
+    void neverRemovesTheLocalNodePermanentlyOrAllNodes() {
         TestClient java = register(JAVA_DRIVER, "4.19.4");
         TestClient python = register("DataStax Python Driver", "3.25.0");
 
         announceStatus(NodeStatus.DRAINING, 1);
         announceStatus(NodeStatus.DRAINING, 2, 3, 4);
 
-        assertThat(receiveEvents(java)).isEmpty();
+        assertThat(receiveEvents(java)).containsExactly("REMOVED_NODE /10.0.0.1:9042", UNKNOWN_NODE_UP);
         assertThat(receiveEvents(python)).isEmpty();
     }
 
@@ -236,10 +236,10 @@ class TopologyEventTest {
         announceStatus(lastStatus, 2);
         assertThat(receiveEvents(control)).doesNotContain("UP /10.0.0.2:9042");
 
-        control.select(SELECT_PEERS);
-        node.simulation.runFor(Duration.ofSeconds(1));
-
-        assertThat(receiveEvents(control)).containsExactly(expectedEvent + " /10.0.0.2:9042");
+        assertThat(readPeers(control))
+                .containsExactly("DOWN /10.0.0.2:9042", "ROWS dc1", "DOWN /10.0.0.2:9042", "MOVED_NODE /10.0.0.2:9042");
+        assertThat(readPeers(control)).containsExactly(expectedEvent + " /10.0.0.2:9042", "ROWS dc1");
+        assertThat(readPeers(control)).containsExactly("ROWS dc1");
     }
 
     @Test
@@ -257,7 +257,7 @@ class TopologyEventTest {
         node.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(receiveEvents(control)).containsExactly("DOWN /10.0.0.2:9042", "MOVED_NODE /10.0.0.2:9042");
-        assertThat(control.select(select)).containsExactly("'dc1'");
+        assertThat(readPeers(control)).contains("ROWS dc1");
         assertThat(register("Apache Cassandra Node.js Driver", "4.8.0").select(select))
                 .as("view of a new session")
                 .containsExactly("'dc1'");
@@ -273,8 +273,7 @@ class TopologyEventTest {
         assertThat(receiveEvents(control)).contains("DOWN /10.0.0.2:9042");
         assertThat(control.getConnection().isExpectedToLeave()).isTrue();
 
-        control.select(SELECT_PEERS);
-        node.simulation.runFor(Duration.ofSeconds(1));
+        readPeers(control);
 
         assertThat(control.getConnection().isExpectedToLeave()).isFalse();
     }
@@ -310,6 +309,7 @@ class TopologyEventTest {
     @ParameterizedTest
     @ValueSource(strings = {"4.9.0", "4.19.4"})
     void keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent(String driverVersion) {
+        announceStatus(NodeStatus.DOWN, 2, 3, 4);
         TestClient control = registerForSchemaEvents(driverVersion);
         assertThat(control.getConnection().isExpectedToLeave()).isFalse();
 
@@ -327,17 +327,20 @@ class TopologyEventTest {
     }
 
     @Test
-    void drainingNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent() {
+    void lastNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent() {
         TestClient control = registerForSchemaEvents("4.19.4");
         client.run(CREATE_KEYSPACE.formatted(2));
-        node.cluster.announceStatus(getNodeId(1), NodeStatus.DRAINING);
+        IntStream.rangeClosed(1, 4)
+                .forEach(number -> node.cluster.announceStatus(getNodeId(number), NodeStatus.DRAINING));
 
         client.run(CREATE_TABLE);
 
         assertThat(control.receiveAll()).singleElement().isInstanceOf(SchemaChangeEvent.class);
-        assertThat(control.isClosed()).isFalse();
+        assertThat(control.getConnection().isExpectedToLeave()).isTrue();
         node.simulation.runFor(Duration.ofMillis(1_100));
-        assertThat(control.isClosed()).as("after the refresh timeout").isTrue();
+        assertThat(control.getConnection().isExpectedToLeave())
+                .as("after the refresh timeout")
+                .isFalse();
     }
 
     @Test
@@ -355,40 +358,57 @@ class TopologyEventTest {
         assertThat(control.isClosed()).isTrue();
     }
 
-    @ParameterizedTest
-    @CsvSource({"4.19.4, DRAINING, 1", "4.19.4, SERVING, 0", "3.10.2, DRAINING, 0"})
-    void delaysSchemaChangeResponseOnlyForJavaDriver4WhileANodeDrains(
-            String driverVersion, NodeStatus peerStatus, int expectedInFlightCount) {
+    @Test
+    void answersSchemaStatementOfJavaWithoutDelayWhileAPeerIsDrained() {
         client.run(CREATE_KEYSPACE.formatted(2));
-        announceStatus(peerStatus, 2);
-        TestClient java = register(JAVA_DRIVER, driverVersion);
+        announceStatus(NodeStatus.DRAINING, 2);
+        TestClient java = register(JAVA_DRIVER, "4.19.4");
 
         java.send(java.encode(1, new Query(CREATE_TABLE)));
         node.simulation.runFor(Duration.ofMillis(400));
 
-        assertThat(java.getConnection().getInFlightCount()).isEqualTo(expectedInFlightCount);
+        assertThat(java.getConnection().getInFlightCount()).isZero();
         assertThat(java.receiveAll()).hasAtLeastOneElementOfType(SchemaChange.class);
     }
 
-    @Nested
-    class TopologyKnownIssuesTest {
-        @Test
-        @ExpectedFailure("events after the driver applied the rows")
-        void sendsDownAfterBlockedNodeJsDriverHasAppliedThePeerRows() {
-            TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
-            announceStatus(NodeStatus.DRAINING, 2);
-            announceStatus(NodeStatus.DOWN, 2);
-            receiveEvents(control);
-            control.select(SELECT_PEERS);
-            // A blocked driver handles these events before the rows, and so discards DOWN.
-            receiveEvents(control);
+    @ParameterizedTest
+    @ValueSource(strings = {"4.9.0", "4.19.4"})
+    void movesJavaControlConnectionAndPostponesTheSchemaRefreshBeforeClosing(String driverVersion) {
+        TestClient control = registerForSchemaEvents(driverVersion);
+        node.cluster.announceStatus(getNodeId(1), NodeStatus.DRAINING);
+        assertThat(control.getConnection().isExpectedToLeave()).isTrue();
+        client.run(CREATE_KEYSPACE.formatted(1));
+        node.simulation.runFor(Duration.ofMillis(200));
 
-            control.send(control.encode(1, new Query("SELECT data_center FROM system.local")));
+        assertThat(receiveEvents(control))
+                .containsSubsequence("REMOVED_NODE /10.0.0.1:9042", UNKNOWN_NODE_UP, "CREATED wide");
 
-            assertThat(receiveEvents(control))
-                    .as("events after the driver applied the rows")
-                    .contains("DOWN /10.0.0.2:9042");
-        }
+        announceStatus(NodeStatus.DRAINING, 2, 3, 4);
+        assertThat(control.getConnection().isExpectedToLeave())
+                .as("without a serving peer")
+                .isTrue();
+        assertThat(control.isClosed()).isFalse();
+        node.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(control.isClosed()).as("after the refresh timeout").isTrue();
+    }
+
+    @Test
+    void sendsDownAfterBlockedNodeJsDriverHasAppliedThePeerRows() {
+        TestClient control = register("Apache Cassandra Node.js Driver", "4.8.0");
+        announceStatus(NodeStatus.DRAINING, 2);
+        announceStatus(NodeStatus.DOWN, 2);
+        receiveEvents(control);
+        control.select(SELECT_PEERS);
+        // A blocked driver handles these events before the rows, and so discards DOWN.
+        receiveEvents(control);
+
+        assertThat(readPeers(control)).startsWith("DOWN /10.0.0.2:9042", "ROWS dc1");
+    }
+
+    /** Returns the data center of node 2 among the events that precede and follow it. */
+    private static List<String> readPeers(TestClient control) {
+        control.send(control.encode(1, new Query("SELECT data_center FROM system.peers WHERE peer = '10.0.0.2'")));
+        return receiveEvents(control);
     }
 
     private TestClient registerForSchemaEvents(String javaDriverVersion) {
@@ -420,7 +440,11 @@ class TopologyEventTest {
         TestClient control = openControlConnection(driverName, driverVersion);
         if (driverName.contains("Node.js") || driverVersion.startsWith("3.11")) {
             node.simulation.runFor(Duration.ofSeconds(5));
-            assertThat(receiveEvents(control)).allMatch(event -> event.startsWith("UP"));
+            assertThat(receiveEvents(control))
+                    .containsExactlyElementsOf(node.cluster.getMetadata().getNodes().stream()
+                            .filter(member -> node.cluster.getNodeStatus(member.id()) == NodeStatus.SERVING)
+                            .map(member -> "UP /" + member.address() + ":9042")
+                            .toList());
         }
         return control;
     }
@@ -438,6 +462,9 @@ class TopologyEventTest {
                 .map(event -> switch (event) {
                     case TopologyChangeEvent change -> change.changeType + " " + change.address;
                     case StatusChangeEvent change -> change.changeType + " " + change.address;
+                    case SchemaChangeEvent change -> change.changeType + " " + change.keyspace;
+                    case Rows rows ->
+                        "ROWS " + UTF_8.decode(rows.getData().element().getFirst());
                     default -> event.toString();
                 })
                 .toList();

@@ -105,9 +105,13 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         if (subscriber != null && (subscriber.hasIgnoredNodes() || subscriber.hasPendingSchemaRefresh())) {
             return true;
         }
-        boolean isControlConnection = subscriber != null && subscriber.isRegistered() && !session.hasAccessedData();
+        boolean closesAtOnce = driver.isJava()
+                && subscriber != null
+                && subscriber.isRegistered()
+                && !session.hasAccessedData()
+                && !subscriber.canMoveControlConnection();
         return driver != DriverKind.PYTHON
-                && !(driver.isJava() && isControlConnection)
+                && !closesAtOnce
                 && service.getEvents().hasServingPeer();
     }
 
@@ -234,7 +238,6 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         statements = new StatementHandler(service, shard.getLoop(), session, driver);
         subscriber = new EventSubscriber(shard, session, responses, driver, this::closeChannel);
         session.setReadsColumnsOfEachPage(driver.readsColumnsOfEachPage());
-        session.setDefersSchemaRefresh(driver.defersSchemaRefresh());
         session.setRingView(new RingView(driver == DriverKind.OTHER, Set.of(), Set.of()));
         if (service.getAuthenticator().isLoginRequired()) {
             state = State.LOGIN;

@@ -39,6 +39,9 @@ final class EventSubscriber {
     /** A connection that registers this long after STARTUP has served requests, and replaces a control connection. */
     private static final long MIN_POOLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** The Java driver applies a node event after 1 s, and refreshes its schema 1 s after the latest schema event. */
+    private static final long REFRESH_POSTPONEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
     /** With this port, an address denotes no node that a driver knows. */
     private static final int UNKNOWN_PORT = 0;
 
@@ -58,7 +61,9 @@ final class EventSubscriber {
     private @Nullable RingDifference pendingDifference;
 
     private List<NodeInfo> announcedDrainingNodes = List.of();
+    private SchemaEvent lastSchemaEvent = SchemaEvent.ofKeyspace(SchemaEvent.Type.UPDATED, "");
     private boolean isClosing;
+    private boolean isMoving;
 
     EventSubscriber(
             Shard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
@@ -133,12 +138,42 @@ final class EventSubscriber {
 
     /** Each event postpones the refresh, and so the close. The driver reads the whole schema on its next connection. */
     private void announceSchemaChangeToJava(SchemaEvent event) {
-        if (isClosing || cluster.getNodeStatus(cluster.getLocalNodeId()) == NodeStatus.DRAINING) {
-            closeAfterSchemaRefresh();
-        } else {
-            schemaRefreshes.recordEvent();
-            sendEvent(EventType.SCHEMA_CHANGE, event::writeTo);
+        lastSchemaEvent = event;
+        if (!isClosing && cluster.getNodeStatus(cluster.getLocalNodeId()) != NodeStatus.DRAINING) {
+            sendLastSchemaEvent();
         }
+    }
+
+    private void sendLastSchemaEvent() {
+        schemaRefreshes.recordEvent();
+        sendEvent(EventType.SCHEMA_CHANGE, lastSchemaEvent::writeTo);
+    }
+
+    /** Returns whether a drain of the local node makes the driver open its next control connection before this one closes. */
+    boolean canMoveControlConnection() {
+        NodeInfo localNode = cluster.getMetadata().getNode(cluster.getLocalNodeId());
+        // During a rebuild, an early version has removed a peer, which may be the only one.
+        return (driver == DriverKind.JAVA || (driver == DriverKind.EARLY_JAVA_4 && pendingDifference == null))
+                && localNode != null
+                && NodeRows.isAdvertised(localNode);
+    }
+
+    /**
+     * The Java driver 4 replaces a closed control connection after over 1 s, but that of a removed node at once. UP makes
+     * it add localNode again, even if no other node accepts it.
+     */
+    private void moveControlConnection(NodeInfo localNode) {
+        isMoving = true;
+        sendNodeEvent(NodeEvent.REMOVED_NODE, localNode, clientPort);
+        sendNodeEvent(NodeEvent.UP, localNode, UNKNOWN_PORT);
+        // The refresh follows postponeSchemaRefresh. The close is for a session that has not moved by then.
+        schemaRefreshes.recordEvent();
+        closeAfterSchemaRefresh();
+    }
+
+    /** Keeps a refresh from starting while the control node is removed, which would block all later refreshes. */
+    private void postponeSchemaRefresh() {
+        loop.schedule(REFRESH_POSTPONEMENT_DELAY_NANOS, this::sendLastSchemaEvent);
     }
 
     private void closeAfterSchemaRefresh() {
@@ -167,8 +202,8 @@ final class EventSubscriber {
     /**
      * Makes the driver finish its requests to the nodes and close its connections, or undoes that. The Java driver 4 does
      * so for a removed node. Version 3 would abort its requests; like the Node.js driver, it stops using a node in another
-     * data center. A driver that has removed all nodes never reconnects, so a node does not announce its own removal: it
-     * closes the connection, and the next one does.
+     * data center. A driver that has removed all nodes never reconnects, so a node's own removal only moves the control
+     * connection, and the next control node announces the lasting one.
      */
     void announceDrainingNodes(List<NodeInfo> nodes, int localNodeId) {
         List<NodeInfo> previous = announcedDrainingNodes;
@@ -186,6 +221,9 @@ final class EventSubscriber {
                     .filter(node -> node.id() != localNodeId)
                     .forEach(node -> announceStatusChange(
                             nodes.contains(node) ? NodeEvent.REMOVED_NODE : NodeEvent.NEW_NODE, node));
+            if (!isClosing && canMoveControlConnection()) {
+                nodes.stream().filter(node -> node.id() == localNodeId).forEach(this::moveControlConnection);
+            }
         } else if (driver == DriverKind.OTHER && types.contains(EventType.TOPOLOGY_CHANGE)) {
             announceAliases(previous, nodes);
         }
@@ -264,6 +302,10 @@ final class EventSubscriber {
 
     private void sendNodeEvent(NodeEvent event, NodeInfo node, int port) {
         sendAddressEvent(event, NodeRows.getAddress(node).getAddress(), port);
+        if (isMoving) {
+            // Each node event also defers the removal.
+            postponeSchemaRefresh();
+        }
     }
 
     private void sendAliasEvent(NodeEvent event, int nodeId) {

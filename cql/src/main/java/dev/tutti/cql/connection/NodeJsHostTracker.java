@@ -16,7 +16,8 @@ import java.util.function.BiConsumer;
  * restored data center. See journal/bug-nodejs-empty-pool.md. Confined to the control connection's loop.
  */
 final class NodeJsHostTracker {
-    /** The time for the driver to apply the rows of the node tables. */
+    /** The time for the driver to apply the rows of the node tables. A blocked application takes longer, and handles
+     * later events before the rows, so each status is repeated at the next read, which proves that they were applied. */
     private static final long ROW_ADOPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private enum State {
@@ -25,7 +26,13 @@ final class NodeJsHostTracker {
         /** The driver has applied that. */
         IGNORED,
         /** The node tables show the true data center again, which the driver has yet to apply. */
-        RESTORED
+        RESTORED,
+        /** The driver has read the true data center, and has yet to confirm that by another read. */
+        UNCONFIRMED;
+
+        boolean isRestored() {
+            return this == RESTORED || this == UNCONFIRMED;
+        }
     }
 
     private static final class Host {
@@ -51,7 +58,7 @@ final class NodeJsHostTracker {
     }
 
     boolean hasIgnoredNodes() {
-        return !hostById.isEmpty();
+        return hostById.values().stream().anyMatch(host -> host.state != State.UNCONFIRMED);
     }
 
     /** Adds nodes whose pools the driver may have closed on an earlier control connection. */
@@ -65,7 +72,7 @@ final class NodeJsHostTracker {
         for (NodeInfo node : nodes) {
             Host host = hostById.computeIfAbsent(node.id(), _ -> new Host(node));
             host.isDraining = true;
-            host.state = host.state == State.RESTORED ? State.ANNOUNCED : host.state;
+            host.state = host.state.isRestored() ? State.ANNOUNCED : host.state;
         }
         updateRingView();
     }
@@ -82,7 +89,16 @@ final class NodeJsHostTracker {
         }
     }
 
+    /** Runs before the response is written, so the driver handles these events with the rows of its previous read. */
     void handlePeerRead() {
+        for (Host host : List.copyOf(hostById.values())) {
+            if (host.state == State.RESTORED) {
+                sendPeerStatus(NodeEvent.DOWN, host);
+            } else if (host.state == State.UNCONFIRMED) {
+                sendPeerStatus(host.lastStatus, host);
+                hostById.remove(host.node.id());
+            }
+        }
         var readStates = new LinkedHashMap<Host, State>();
         hostById.values().forEach(host -> readStates.put(host, host.state));
         if (!readStates.isEmpty()) {
@@ -96,8 +112,11 @@ final class NodeJsHostTracker {
     private void recordAdoption(Host host, State readState) {
         if (host.state == readState && readState == State.ANNOUNCED) {
             host.state = State.IGNORED;
-        } else if (host.state == readState && readState == State.RESTORED && hostById.remove(host.node.id(), host)) {
-            sendPeerStatus(host.lastStatus, host);
+        } else if (host.state == readState && readState == State.RESTORED) {
+            host.state = State.UNCONFIRMED;
+            // Any status starts the reconnection, but UP would leave the pool empty if it overtook the rows.
+            sendPeerStatus(NodeEvent.DOWN, host);
+            eventSender.accept(NodeEvent.MOVED_NODE, host.node);
         }
     }
 
@@ -110,7 +129,7 @@ final class NodeJsHostTracker {
                 host.state = State.RESTORED;
             }
             int nodeId = host.node.id();
-            if (host.state == State.RESTORED ? remoteNodeIds.remove(nodeId) : remoteNodeIds.add(nodeId)) {
+            if (host.state.isRestored() ? remoteNodeIds.remove(nodeId) : remoteNodeIds.add(nodeId)) {
                 changedNode = host.node;
             }
         }

@@ -36,6 +36,14 @@ final class NodeJsPrepareGuard {
      */
     private final BitSet refusedStreamIds = new BitSet();
 
+    /** The streams of the requests since the latest Unprepared for an id without a text checksum, until one is reused. */
+    private final BitSet streamIdsSinceReport = new BitSet();
+
+    private long requestCount;
+
+    /** The index of the first request that the client sent after its PREPAREs for all ids without a text checksum. */
+    private long firstUnrelatedRequestIndex;
+
     NodeJsPrepareGuard(EventLoop loop, StatementCache statements, UnpreparedReports reports) {
         this.loop = loop;
         this.statements = statements;
@@ -59,15 +67,31 @@ final class NodeJsPrepareGuard {
         return (int) (id.resultVersion() >> Integer.SIZE);
     }
 
-    void noteRequest(int streamId) {
+    void noteUnprepared(StatementId id) {
+        if (!hasTextChecksum(id)) {
+            firstUnrelatedRequestIndex = Long.MAX_VALUE;
+            streamIdsSinceReport.clear();
+        }
+    }
+
+    /** Returns the index of the request on its connection. */
+    long noteRequest(int streamId) {
         if (refusedStreamIds.get(streamId)) {
             refusedStreamIds.clear();
         }
+        if (firstUnrelatedRequestIndex == Long.MAX_VALUE) {
+            if (streamIdsSinceReport.get(streamId)) {
+                // The client has read a response that followed Unprepared.
+                firstUnrelatedRequestIndex = requestCount;
+            }
+            streamIdsSinceReport.set(streamId);
+        }
+        return requestCount++;
     }
 
     /** See {@link PreparedIds#checkPrepare}. */
     @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId) {
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId, long requestIndex) {
         StatementId currentId = createId(statement);
         List<Report> pendingReports = reports.listPendingReports();
         List<Report> conflicts = pendingReports.stream()
@@ -85,7 +109,7 @@ final class NodeJsPrepareGuard {
         List<Report> unmatchedReports = pendingReports.stream()
                 .filter(report -> !hasTextChecksum(report.id) && !statements.containsPrepared(report.id.key()))
                 .toList();
-        if (!unmatchedReports.isEmpty()) {
+        if (!unmatchedReports.isEmpty() && requestIndex < firstUnrelatedRequestIndex) {
             return waitForPrepares(unmatchedReports, streamId);
         }
         if (!refusedStreamIds.isEmpty()) {

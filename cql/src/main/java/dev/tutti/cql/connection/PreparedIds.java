@@ -50,14 +50,13 @@ final class PreparedIds {
      * if it may be sent now, or else a future after which the check has to be repeated.
      */
     @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId) {
-        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement, streamId);
+    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId, long requestIndex) {
+        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement, streamId, requestIndex);
     }
 
-    void noteRequest(int streamId) {
-        if (prepareGuard != null) {
-            prepareGuard.noteRequest(streamId);
-        }
+    /** Returns the requestIndex for {@link #checkPrepare}. */
+    long noteRequest(int streamId) {
+        return prepareGuard == null ? 0 : prepareGuard.noteRequest(streamId);
     }
 
     /** Writes the rest of the result of a PREPARE of statement. */
@@ -128,6 +127,9 @@ final class PreparedIds {
 
     private CqlException reportUnprepared(StatementId id, boolean keepsId) {
         Report report = reports.addReport(id, statements.getSchemaEpoch());
+        if (prepareGuard != null) {
+            prepareGuard.noteUnprepared(id);
+        }
         // The Node.js driver reads an id only when it has none.
         report.keepsId = keepsId && driver != DriverKind.NODE_JS;
         report.wasUnknown = !statements.containsPrepared(id.key());

@@ -63,7 +63,7 @@ final class StatementHandler {
 
     /** Answers the request, now or later, whatever its body holds. */
     void handle(int flags, int streamId, int opcode, ByteReader body) {
-        preparedIds.noteRequest(streamId);
+        long requestIndex = preparedIds.noteRequest(streamId);
         var request = new Request(session, streamId);
         if (!request.tryAdmit()) {
             return;
@@ -76,7 +76,7 @@ final class StatementHandler {
             switch (opcode) {
                 case Frame.EXECUTE -> handleExecute(request, body);
                 case Frame.QUERY -> handleQuery(request, body);
-                case Frame.PREPARE -> handlePrepare(request, body);
+                case Frame.PREPARE -> handlePrepare(request, body, requestIndex);
                 default -> handleBatch(request, body);
             }
         } catch (MalformedDataException exception) {
@@ -171,17 +171,17 @@ final class StatementHandler {
         }
     }
 
-    private void handlePrepare(Request request, ByteReader body) {
+    private void handlePrepare(Request request, ByteReader body, long requestIndex) {
         String text = Wire.readLongString(body);
         String keyspaceName = session.getKeyspaceName();
-        request.plan(planned -> prepare(planned, text, keyspaceName));
+        request.plan(planned -> prepare(planned, text, keyspaceName, requestIndex));
     }
 
-    private void prepare(Request request, String text, @Nullable String keyspaceName) {
+    private void prepare(Request request, String text, @Nullable String keyspaceName, long requestIndex) {
         compile(request, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
-            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement, request.getStreamId());
+            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement, request.getStreamId(), requestIndex);
             if (wait != null) {
-                request.continueAfter(wait, _ -> prepare(request, text, keyspaceName));
+                request.continueAfter(wait, _ -> prepare(request, text, keyspaceName, requestIndex));
                 return;
             }
             preparedIds.writePrepared(statement, request.beginResult(ResultKind.PREPARED));

@@ -1,7 +1,5 @@
 package dev.tutti.cql.ddl;
 
-import dev.tutti.cluster.ClusterService;
-import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
@@ -35,19 +33,12 @@ import dev.tutti.cql.schema.TableDefinition;
 import dev.tutti.cql.term.Compilation;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles the statements that change keyspaces and tables. Whether their objects exist is decided by the cluster. */
 public final class SchemaStatements {
-    /**
-     * The Java driver 4 refreshes its schema 1 s after a result, and takes a little over 1 s to replace a control
-     * connection that a draining node has closed. A refresh without that connection blocks all later ones.
-     */
-    private static final long DRAIN_RESPONSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
     private static final Pattern OBJECT_NAME = Pattern.compile("\\w{1,48}");
 
     private final Compilation compilation;
@@ -233,25 +224,9 @@ public final class SchemaStatements {
             warnings.forEach(request::addWarning);
             Proposals.propose(request, change, ignoredReason, decided -> {
                 warnOfTimestampFloor(request, change, decided);
-                if (request.getSession().defersSchemaRefresh()
-                        && hasDrainingNode(request.getShard().getCluster())) {
-                    request.continueAfter(
-                            request.getShard().getLoop().delay(DRAIN_RESPONSE_DELAY_NANOS),
-                            _ -> completeWithEvent(request, event));
-                } else {
-                    completeWithEvent(request, event);
-                }
+                event.writeTo(request.beginResult(ResultKind.SCHEMA_CHANGE));
+                request.complete();
             });
         };
-    }
-
-    private static boolean hasDrainingNode(ClusterService cluster) {
-        return cluster.getMetadata().getNodes().stream()
-                .anyMatch(node -> cluster.getNodeStatus(node.id()) == NodeStatus.DRAINING);
-    }
-
-    private static void completeWithEvent(Request request, SchemaEvent event) {
-        event.writeTo(request.beginResult(ResultKind.SCHEMA_CHANGE));
-        request.complete();
     }
 }

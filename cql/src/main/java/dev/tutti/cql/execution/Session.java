@@ -31,7 +31,6 @@ public final class Session {
     private int inFlightCount;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
-    private boolean defersSchemaRefresh;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -120,15 +119,6 @@ public final class Session {
     /** Sets what runs when a statement reads a table of system_schema. */
     public void setSchemaReadListener(Runnable listener) {
         schemaReadListener = listener;
-    }
-
-    /** Returns whether the client needs its control connection 1 s after a schema change result. */
-    public boolean defersSchemaRefresh() {
-        return defersSchemaRefresh;
-    }
-
-    public void setDefersSchemaRefresh(boolean newDefersSchemaRefresh) {
-        defersSchemaRefresh = newDefersSchemaRefresh;
     }
 
     public void setRingView(RingView newRingView) {
