@@ -11,6 +11,6 @@ monotonic clock, and so agrees with any drift. With seven nodes, three such samp
 **Fix.** Each tick removes the samples of members that are no longer neighbours. That was not enough: in a model-run test on real nodes, a neighbour behind one
 cut link kept its sample, and `now()` was stored 8 s ahead. So a sample also ends once the drift since then may exceed the tolerance, after 10 s by default. An isolated node still keeps its last ones.
 
-**Cost.** A node that reaches only one of two peers stops coordinating if that peer's clock is wrong, as it does when the other is down. So of three nodes, a cut link between two and a wrong clock on the third stop all of them, where b18cc03 went on serving.
+The expiry caused [another bug](bug-expired-sample-stops-all-coordinators.md).
 
 **Tests.** `LivenessTest.distrustsDriftingClockDespiteSamplesOfFormerNeighbours` and `distrustsDriftingClockDespiteSampleOfUnreachableNeighbour`.

@@ -133,6 +133,25 @@ class LivenessTest {
     }
 
     @Test
+    void outvotesWrongClockAcrossCutLink() {
+        TestCluster cluster = TestCluster.start(3);
+        cluster.runForSeconds(2);
+        cluster.simulation
+                .getNetwork()
+                .partition(
+                        List.of(cluster.get(0).getAddress()),
+                        List.of(cluster.get(1).getAddress()));
+
+        cluster.get(2).machine.getClock().setOffsetMicros(60_000_000);
+
+        for (int second = 0; second < 60; second++) {
+            cluster.runForSeconds(1);
+            assertThat(cluster.select(node -> !node.getService().isClockTrusted()))
+                    .containsExactly(cluster.get(2));
+        }
+    }
+
+    @Test
     void distrustsOnlyTheClockThatJumpsAndDoesSoAtOnce() {
         for (long offsetMicros : new long[] {2_000_000, -2_000_000, 1L << 50}) {
             TestCluster cluster = TestCluster.start(3);

@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class SmallestHeapTest {
@@ -35,6 +36,26 @@ class SmallestHeapTest {
         Throwable failure = cluster.waitForFailure(service.propose(TestMetadata.createKeyspace("video", 3)));
 
         assertThat(failure).hasMessageContainingAll("keyspaceCount=2", "heapBytes=" + SMALL_HEAP_BYTES);
+    }
+
+    @Test
+    void repeatsSurveyAfterProposalHasTimedOut() {
+        TestCluster cluster = new TestCluster(1, 3, ClusterSettings.MAX_RANGE_COUNT).startAll();
+        ClusterService service = cluster.get(0).getService();
+        var hasSurveyBegun = new AtomicBoolean();
+        cluster.simulation.getNetwork().setDropFilter(message -> {
+            hasSurveyBegun.compareAndSet(false, message.getRpcMethod().equals("cluster.heapBytes"));
+            return hasSurveyBegun.get() && message.getRpcMethod().equals("paxos.vote");
+        });
+        assertThat(cluster.waitForFailure(service.propose(TestMetadata.createKeyspace("music", 3))))
+                .hasMessageContaining("no majority");
+        cluster.runForSeconds(5);
+        cluster.simulation.getNetwork().setDropFilter(_ -> false);
+        reportSmallHeap(cluster.get(2));
+
+        Throwable failure = cluster.waitForFailure(service.propose(TestMetadata.createKeyspace("music", 3)));
+
+        assertThat(failure).hasMessageContaining("heapBytes=" + SMALL_HEAP_BYTES);
     }
 
     @Test

@@ -38,8 +38,11 @@ final class GossipProtocol {
     /** Asks the receiver to probe targetId, in case only the sender's link to it is bad. */
     record IndirectPing(UUID clusterId, int targetId) implements MemberContext.Request {}
 
+    /** The clocks of an {@link Ack}. */
+    record ClockReading(long wallMicros, long clusterMicros) {}
+
     /** A negative one still proves that the prober's own network works. */
-    record IndirectAck(boolean isReachable) {}
+    record IndirectAck(boolean isReachable, @Nullable ClockReading targetClocks) {}
 
     static final RpcMethod<Ping, Ack> PING = new RpcMethod<>("gossip.ping", Ping.class, Ack.class);
     static final RpcMethod<IndirectPing, IndirectAck> INDIRECT_PING =

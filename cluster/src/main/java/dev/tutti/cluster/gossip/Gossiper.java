@@ -1,6 +1,7 @@
 package dev.tutti.cluster.gossip;
 
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.gossip.GossipProtocol.ClockReading;
 import dev.tutti.cluster.gossip.GossipProtocol.IndirectAck;
 import dev.tutti.cluster.gossip.GossipProtocol.IndirectPing;
 import dev.tutti.cluster.log.EpochFetcher;
@@ -74,8 +75,7 @@ public final class Gossiper {
     public CompletableFuture<?> start() {
         context.register(
                 GossipProtocol.INDIRECT_PING,
-                (_, request) -> exchange.checkReachable(request.targetId(), context.toNanos(HELPER_TIMEOUT_INTERVALS))
-                        .thenApply(IndirectAck::new));
+                (_, request) -> exchange.checkReachable(request.targetId(), context.toNanos(HELPER_TIMEOUT_INTERVALS)));
         context.log().addListener(this::handleMetadata);
         handleMetadata(context.getMetadata());
         table.announce(NodeStatus.STARTING);
@@ -179,11 +179,19 @@ public final class Gossiper {
                 }));
     }
 
+    /** The first sample must come from a direct answer, which carries an epoch; see {@link MetadataLease#recordPeerEpoch}. */
+    private void recordRelayedClocks(int nodeId, @Nullable ClockReading clocks, long sendNanos) {
+        if (clocks != null && clockMonitor.isMeasured()) {
+            clockMonitor.recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
+        }
+    }
+
     private void probeIndirectly(Rumor probed) {
         int nodeId = probed.nodeId();
         ClusterMetadata metadata = context.getMetadata();
         var request = new IndirectPing(context.getClusterId(), nodeId);
         long timeoutNanos = context.toNanos(INDIRECT_TIMEOUT_INTERVALS * (1 + localHealthPenalty));
+        long sendNanos = context.getNowNanos();
         List<CompletableFuture<@Nullable IndirectAck>> calls = neighbours.getAllIds().stream()
                 .filter(helperId -> helperId != nodeId && table.isHealthy(helperId))
                 .limit(HELPER_COUNT)
@@ -193,7 +201,10 @@ public final class Gossiper {
                                 GossipProtocol.INDIRECT_PING,
                                 request,
                                 timeoutNanos)
-                        .<@Nullable IndirectAck>handle((ack, _) -> ack))
+                        .<@Nullable IndirectAck>handle((ack, _) -> {
+                            recordRelayedClocks(nodeId, ack == null ? null : ack.targetClocks(), sendNanos);
+                            return ack;
+                        }))
                 .toList();
         context.loop().requireSuccess(Futures.collect(calls).thenAccept(results -> {
             indirectlyProbedIds.remove(nodeId);

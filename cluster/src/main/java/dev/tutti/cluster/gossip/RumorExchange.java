@@ -1,6 +1,8 @@
 package dev.tutti.cluster.gossip;
 
 import dev.tutti.cluster.gossip.GossipProtocol.Ack;
+import dev.tutti.cluster.gossip.GossipProtocol.ClockReading;
+import dev.tutti.cluster.gossip.GossipProtocol.IndirectAck;
 import dev.tutti.cluster.gossip.GossipProtocol.Ping;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -86,13 +88,19 @@ final class RumorExchange {
     }
 
     /** Probes a member without exchanging rumors. Never fails. */
-    CompletableFuture<Boolean> checkReachable(int nodeId, long timeoutNanos) {
-        return fetchBootId(nodeId, timeoutNanos).handle((_, failure) -> failure == null);
+    CompletableFuture<IndirectAck> checkReachable(int nodeId, long timeoutNanos) {
+        return sendProbe(nodeId, timeoutNanos)
+                .thenApply(ack -> new IndirectAck(true, new ClockReading(ack.wallMicros(), ack.clusterMicros())))
+                .exceptionally(_ -> new IndirectAck(false, null));
     }
 
     /** Probes a member without exchanging rumors. Fails with an RpcException. */
     CompletableFuture<Long> fetchBootId(int nodeId, long timeoutNanos) {
-        return sendPing(nodeId, 0, Long.MAX_VALUE, NO_RUMORS, timeoutNanos).thenApply(Ack::bootId);
+        return sendProbe(nodeId, timeoutNanos).thenApply(Ack::bootId);
+    }
+
+    private CompletableFuture<Ack> sendProbe(int nodeId, long timeoutNanos) {
+        return sendPing(nodeId, 0, Long.MAX_VALUE, NO_RUMORS, timeoutNanos);
     }
 
     private CompletableFuture<Ack> sendPing(

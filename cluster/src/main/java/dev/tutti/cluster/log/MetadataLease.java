@@ -41,10 +41,9 @@ public final class MetadataLease {
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
+    private final StallHistory stalls = new StallHistory();
     private volatile long expiryNanos;
     private long lastTickNanos;
-    private long stallStartNanos;
-    private long backlogEndNanos;
     private @Nullable Confirmation confirmation;
 
     /** Shared by all callers that wait for the lease. */
@@ -60,8 +59,6 @@ public final class MetadataLease {
         this.context = context;
         this.fetcher = fetcher;
         lastTickNanos = context.getNowNanos();
-        stallStartNanos = lastTickNanos;
-        backlogEndNanos = lastTickNanos;
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
     }
@@ -106,16 +103,11 @@ public final class MetadataLease {
         if (hasStalled(context.getNowNanos())) {
             recordStall(lastTickNanos);
         }
-        return extendToStallStart(readNanos);
-    }
-
-    private long extendToStallStart(long timeNanos) {
-        return timeNanos - stallStartNanos > 0 && timeNanos - backlogEndNanos < 0 ? stallStartNanos : timeNanos;
+        return stalls.extendToStallStart(readNanos);
     }
 
     private void recordStall(long startNanos) {
-        stallStartNanos = extendToStallStart(startNanos);
-        backlogEndNanos = context.getNowNanos() + context.toNanos(BACKLOG_INTERVALS);
+        stalls.recordStall(startNanos, context.getNowNanos() + context.toNanos(BACKLOG_INTERVALS));
     }
 
     private void refuseIfWaiting(CompletableFuture<Boolean> awaitedRenewal) {

@@ -123,6 +123,7 @@ public final class Proposer {
         }
         if (queue.isEmpty()) {
             isRunning = false;
+            hasSurveyedHeaps = false;
             return;
         }
         if (defersToIntentOwner(base)) {

@@ -187,6 +187,25 @@ class InterruptedChangeTest {
     }
 
     @Test
+    void keepsWriteThatFollowsTimeoutOfTruncateThatSpansTwoPauses() {
+        startCluster(3, 3);
+        var response = submitDuringPause(TRUNCATE);
+        requireSuccess(survivor, INSERT);
+
+        scenario.isolateNode(coordinator);
+        coordinator.getProcess().resume();
+        scenario.simulation.runFor(scaleToProbeInterval(1300));
+        coordinator.getProcess().pause();
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runFor(scaleToProbeInterval(800));
+        coordinator.getProcess().resume();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
+        assertThat(scenario.simulation.await(response).message()).contains("not applied", "later writes");
+    }
+
+    @Test
     void appliesDelayedTruncateIfOnlyOtherTablesWereWritten() {
         startCluster(3, 3);
         requireSuccess(survivor, "CREATE TABLE shop.others (key int PRIMARY KEY)", INSERT);
