@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is paused before it dies, so that requests are in flight there. A named pipe holds each COPY until then. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -48,8 +50,10 @@ class NodeLossRetryTest {
         cluster.close();
     }
 
-    @Test
-    void retriedLineDoesNotOverwriteALaterOne() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void retriedLineDoesNotOverwriteALaterOne(boolean isNodeKilled) throws Exception {
+        session.execute("ALTER TABLE test.events WITH gc_grace_seconds = 0");
         int keyCount = 60;
         Future<CommandResult> result = startShell("COPY test.events FROM '" + pipe + "' WITH DIALECT = 'rfc4180'");
         try (Writer input = Files.newBufferedWriter(pipe)) {
@@ -63,7 +67,12 @@ class NodeLossRetryTest {
                 input.write(id + ",0,earlier\n" + id + ",0,later\n");
             }
         }
-        killPausedNode();
+        if (isNodeKilled) {
+            killPausedNode();
+        } else {
+            result.get();
+            cluster.killNodes(3);
+        }
 
         result.get().assertSuccess("Imported 121 rows");
         assertThat(session.execute(SimpleStatement.newInstance("SELECT state FROM test.events")
@@ -95,6 +104,20 @@ class NodeLossRetryTest {
             result.get().assertSuccess("Exported 60,000 rows");
             assertThat(distinctLineCount.get()).isEqualTo((long) partitionCount * rowsPerPartition);
         }
+    }
+
+    @Test
+    void scriptContinuesAfterLossOfControlNode() throws Exception {
+        // The value exceeds the pipe's buffer, so the first COPY waits for the reader.
+        session.execute("INSERT INTO test.events (id, position, state) VALUES (0, 0, ?)", "x".repeat(200_000));
+        Future<CommandResult> result = startShell(
+                "USE test; COPY events TO '" + pipe + "'; COPY events TO '/dev/null'; SELECT id FROM events");
+        try (BufferedReader output = Files.newBufferedReader(pipe)) {
+            cluster.killNodes(1);
+            output.transferTo(Writer.nullWriter());
+        }
+
+        result.get().assertSuccess("(1 row)");
     }
 
     /** Follows the advice on retries in docs/data-modelling.md. */

@@ -3,12 +3,17 @@ package dev.tutti.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
+import dev.tutti.cli.TuttiCommand;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +51,36 @@ class ShellTest {
 
                 (1 row)
                 """, "CREATE TABLE test.tracks");
+    }
+
+    @Test
+    void printsTheHeadersOfEachPageAfterAColumnChange() {
+        String positions = IntStream.range(0, 101).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        cluster.runCql("""
+                CREATE TABLE test.pages (k int, c int, album text, artist text, PRIMARY KEY (k, c));
+                UPDATE test.pages SET album = 'Blue', artist = 'Joni' WHERE k = 0 AND c IN (%s)""".formatted(positions)).assertSuccess();
+        var output = new StringWriter() {
+            private boolean isAltered;
+
+            @Override
+            public void flush() {
+                if (!isAltered && toString().contains("Joni")) {
+                    isAltered = true;
+                    cluster.runCql("ALTER TABLE test.pages DROP album; ALTER TABLE test.pages ADD year int")
+                            .assertSuccess();
+                }
+            }
+        };
+
+        int exitCode = TuttiCommand.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .execute("shell", "--host", cluster.getNode(1).getAddress(), "-e", "SELECT * FROM test.pages");
+
+        new CommandResult(exitCode, output.toString()).assertSuccess("album  artist", """
+                k    c  artist  year
+                -  ---  ------  ----
+                0  100  Joni    null
+                """, "(101 rows)");
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlIdentifier;
-import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.metadata.schema.ColumnMetadata;
 import com.datastax.oss.driver.api.core.metadata.schema.TableMetadata;
 import dev.tutti.cli.support.CommandException;
@@ -54,13 +53,12 @@ record CopyStatement(
     private static final Pattern OPTION = Pattern.compile(
             "\\s*(?<name>\\w+)\\s*=\\s*(?<value>\\w+|" + STRING + ")\\s*(?:AND\\s|$)", Pattern.CASE_INSENSITIVE);
 
-    static CopyStatement parse(String text, CqlSession session) {
+    static CopyStatement parse(String text, ShellSession shell) {
         Matcher matcher = STATEMENT.matcher(text);
         if (!matcher.matches()) {
             throw new CommandException("expected " + USAGE);
         }
-        TableMetadata table =
-                findTable(session, Optional.ofNullable(matcher.group("keyspace")), matcher.group("table"));
+        TableMetadata table = findTable(shell, Optional.ofNullable(matcher.group("keyspace")), matcher.group("table"));
         Map<String, String> options =
                 parseOptions(Optional.ofNullable(matcher.group("options")).orElse(""));
         boolean isImport = matcher.group("direction").equalsIgnoreCase("FROM");
@@ -132,13 +130,13 @@ record CopyStatement(
         return formatName(table.getKeyspace()) + "." + formatName(table.getName());
     }
 
-    private static TableMetadata findTable(CqlSession session, Optional<String> keyspaceName, String tableName) {
+    private static TableMetadata findTable(ShellSession shell, Optional<String> keyspaceName, String tableName) {
         CqlIdentifier keyspace = keyspaceName
                 .map(CopyStatement::parseName)
-                .or(session::getKeyspace)
+                .or(shell.getSession()::getKeyspace)
                 .orElseThrow(() -> new CommandException("no keyspace is in use; write keyspace." + tableName));
         // The event of another client's schema change may be late or lost, and an export would omit a new column.
-        return Retries.executeWithRetries(session::refreshSchema)
+        return shell.refreshSchema()
                 .getKeyspace(keyspace)
                 .flatMap(metadata -> metadata.getTable(parseName(tableName)))
                 .orElseThrow(() -> new CommandException("table " + keyspace + "." + tableName + " does not exist"));

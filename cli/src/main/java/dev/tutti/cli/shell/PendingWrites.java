@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.DriverException;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Quantities;
+import dev.tutti.cli.support.Sessions;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -41,6 +42,9 @@ final class PendingWrites {
         // The driver would draw a timestamp per attempt, with which a retry would overwrite a later line.
         BoundStatement repeatable = statement
                 .setQueryTimestamp(session.getContext().getTimestampGenerator().next())
+                // The driver takes 35 s to notice a silent node, and by then the timestamp can be older than the grace
+                // period.
+                .setExecutionProfileName(Sessions.SPECULATIVE_PROFILE)
                 .setIdempotent(true);
         writes.add(new PendingWrite(
                 lineNumber, repeatable, session.executeAsync(repeatable).toCompletableFuture()));

@@ -67,7 +67,8 @@ public final class ShellCommand extends Subcommand {
         Script script = readScript();
         try (var session = new ShellSession(
                 connection.readLogin(),
-                login -> Sessions.connect(new InetSocketAddress(connection.getHost(), port), login))) {
+                (login, knownNodes) ->
+                        Sessions.connect(new InetSocketAddress(connection.getHost(), port), knownNodes, login))) {
             if (keyspace != null) {
                 session.getSession().execute("USE " + keyspace);
             }

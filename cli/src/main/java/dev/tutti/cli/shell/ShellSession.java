@@ -1,26 +1,42 @@
 package dev.tutti.cli.shell;
 
+import com.datastax.oss.driver.api.core.CqlIdentifier;
 import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.ExecutionInfo;
+import com.datastax.oss.driver.api.core.metadata.EndPoint;
+import com.datastax.oss.driver.api.core.metadata.Metadata;
+import com.datastax.oss.driver.api.core.metadata.Node;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Login;
 import dev.tutti.cql.parser.CqlParser.AlterRoleContext;
 import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 
-/** The shell's driver session. It is replaced when its role sets a new password, which ends the session's connections. */
+/** The shell's driver session. It is replaced when its role sets a new password, which ends the session's connections,
+ * and when a schema refresh fails. */
 final class ShellSession implements AutoCloseable {
     private static final Pattern ROLE_CHANGE = Pattern.compile("(?is)ALTER\\b.*\\bPASSWORD\\b");
+    private static final int REFRESH_TIMEOUT_SECONDS = 15;
+    private static final int MAX_REFRESH_ATTEMPT_COUNT = 3;
 
-    private final Login login;
-    private final Function<Login, CqlSession> connector;
+    private final BiFunction<Login, List<EndPoint>, CqlSession> connector;
+    private Login login;
     private CqlSession session;
+    private boolean hasFailedRefresh;
 
-    ShellSession(Login login, Function<Login, CqlSession> connector) {
+    /** connector also takes the nodes that the previous session knew. */
+    ShellSession(Login login, BiFunction<Login, List<EndPoint>, CqlSession> connector) {
         this.login = login;
         this.connector = connector;
-        session = connector.apply(login);
+        session = connector.apply(login, List.of());
     }
 
     CqlSession getSession() {
@@ -28,13 +44,57 @@ final class ShellSession implements AutoCloseable {
     }
 
     /** Logs in again if statement, which has succeeded, set the password of this session's role. */
-    void handleSuccess(String statement) {
+    void handleSuccess(String statement, ExecutionInfo execution) {
+        hasFailedRefresh = !execution.isSchemaInAgreement();
         findOwnPassword(statement).ifPresent(password -> {
-            try (CqlSession previous = session) {
-                session = connector.apply(new Login(login.caFile(), login.userName(), password));
-                previous.getKeyspace().ifPresent(keyspace -> session.execute("USE " + keyspace.asCql(false)));
-            }
+            login = new Login(login.caFile(), login.userName(), password);
+            replaceSession();
         });
+    }
+
+    /** A schema statement waits for its refresh, which the driver may never run after a failed one. */
+    void reconnectAfterFailedRefresh() {
+        if (hasFailedRefresh) {
+            replaceSession();
+        }
+    }
+
+    /** Reads the schema, through a new session if the control node does not answer. */
+    Metadata refreshSchema() {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                return session.refreshSchemaAsync()
+                        .toCompletableFuture()
+                        .orTimeout(REFRESH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                        .join();
+            } catch (CompletionException e) {
+                if (attempt == MAX_REFRESH_ATTEMPT_COUNT) {
+                    throw new CommandException("cannot read the schema: " + Errors.describeError(e), e);
+                }
+                replaceSession();
+            }
+        }
+    }
+
+    private void replaceSession() {
+        CqlSession replacement = connector.apply(
+                login,
+                session.getMetadata().getNodes().values().stream()
+                        .map(Node::getEndPoint)
+                        .toList());
+        try (CqlSession previous = session) {
+            session = replacement;
+            hasFailedRefresh = false;
+            previous.getKeyspace().ifPresent(this::restoreKeyspace);
+        }
+    }
+
+    private void restoreKeyspace(CqlIdentifier keyspace) {
+        try {
+            var _ = Retries.executeWithRetries(() -> session.execute("USE " + keyspace.asCql(false)));
+        } catch (InvalidQueryException _) {
+            // The keyspace was dropped, which only statements with unqualified names have to report.
+        }
     }
 
     private Optional<String> findOwnPassword(String statement) {

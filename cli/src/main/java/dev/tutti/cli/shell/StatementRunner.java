@@ -5,6 +5,7 @@ import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
 import com.datastax.oss.driver.api.core.cql.ResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
@@ -82,7 +83,7 @@ final class StatementRunner {
                     }
                     output.println("Consistency level is " + consistency.name() + ".");
                 }
-                case "COPY" -> runCopy(CopyStatement.parse(statement, shell.getSession()));
+                case "COPY" -> runCopy(CopyStatement.parse(statement, shell));
                 default -> runQuery(statement);
             }
             // The next statement may delete what this one printed.
@@ -130,12 +131,13 @@ final class StatementRunner {
 
     private void runQuery(String query) {
         boolean isDescription = DESCRIPTION.matcher(query).lookingAt();
+        shell.reconnectAfterFailedRefresh();
         ResultSet result = shell.getSession()
                 .execute(SimpleStatement.newInstance(query)
                         .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
                         .setConsistencyLevel(consistency)
                         .setPageSize(PAGE_ROW_COUNT));
-        shell.handleSuccess(query);
+        shell.handleSuccess(query, result.getExecutionInfo());
         result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
         if (isDescription && result.getColumnDefinitions().contains("create_statement")) {
             result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));
@@ -144,26 +146,42 @@ final class StatementRunner {
         }
     }
 
-    /** Prints one table per page, so that a result of any size needs constant memory. */
+    /**
+     * Prints one table per page, so that a result of any size needs constant memory. A schema change can give a page other
+     * columns, which begin a new table.
+     */
     private void printRows(ResultSet result) {
-        var headers = new ArrayList<String>();
-        result.getColumnDefinitions()
-                .forEach(column -> headers.add(column.getName().asInternal()));
         var rows = result.iterator();
         long rowCount = 0;
         do {
+            // This fetches the page of the next row, whose columns the result then has.
+            var _ = rows.hasNext();
+            List<String> headers = listNames(result.getColumnDefinitions());
             var table = new TextTable(headers);
-            for (int index = 0; index < PAGE_ROW_COUNT && rows.hasNext(); index++, rowCount++) {
-                Row row = rows.next();
-                List<CqlType> types = ColumnTypes.convertTypes(row.getColumnDefinitions());
-                table.addRow(IntStream.range(0, row.size())
-                        .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column, types.get(column), false)))
-                        .toArray());
+            for (int index = 0;
+                    index < PAGE_ROW_COUNT
+                            && rows.hasNext()
+                            && headers.equals(listNames(result.getColumnDefinitions()));
+                    index++, rowCount++) {
+                table.addRow(formatCells(rows.next()));
             }
             table.print(output);
             output.println();
             CommandLines.checkOutput(output);
         } while (rows.hasNext() && nextPageConfirmation.getAsBoolean());
         output.println("(" + Quantities.formatCount(rowCount, "row") + ")");
+    }
+
+    private static List<String> listNames(ColumnDefinitions columns) {
+        var names = new ArrayList<String>();
+        columns.forEach(column -> names.add(column.getName().asInternal()));
+        return names;
+    }
+
+    private static Object[] formatCells(Row row) {
+        List<CqlType> types = ColumnTypes.convertTypes(row.getColumnDefinitions());
+        return IntStream.range(0, row.size())
+                .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column, types.get(column), false)))
+                .toArray();
     }
 }

@@ -4,15 +4,22 @@ import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.metadata.EndPoint;
 import com.datastax.oss.driver.api.core.ssl.ProgrammaticSslEngineFactory;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.PemFiles;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 
 /** Opens driver sessions for short-lived commands. Their default consistency level is QUORUM. */
 public final class Sessions {
+    /** The execution profile that also sends an idempotent request to further nodes while it has no response. */
+    public static final String SPECULATIVE_PROFILE = "speculative";
+
+    private static final Duration SPECULATIVE_DELAY = Duration.ofSeconds(5);
+    private static final int MAX_EXECUTION_COUNT = 4;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     /** The default of one second would delay every schema statement of a script. */
     private static final Duration SCHEMA_REFRESH_WINDOW = Duration.ofMillis(10);
@@ -21,6 +28,11 @@ public final class Sessions {
 
     /** @throws CommandException if no connection can be established */
     public static CqlSession connect(InetSocketAddress contactPoint, Login login) {
+        return connect(contactPoint, List.of(), login);
+    }
+
+    /** Connects through contactPoint or any of knownNodes. */
+    public static CqlSession connect(InetSocketAddress contactPoint, List<EndPoint> knownNodes, Login login) {
         if (contactPoint.isUnresolved()) {
             throw new CommandException("--host=" + contactPoint.getHostString() + " is not a known host");
         }
@@ -29,6 +41,7 @@ public final class Sessions {
         var builder = CqlSession.builder()
                 .addContactPoint(
                         Sockets.createAddress(contactPoint.getAddress().getHostAddress(), contactPoint.getPort()))
+                .addContactEndPoints(knownNodes)
                 .withConfigLoader(DriverConfigLoader.programmaticBuilder()
                         .withString(DefaultDriverOption.LOAD_BALANCING_POLICY_CLASS, "DcInferringLoadBalancingPolicy")
                         .withString(DefaultDriverOption.PROTOCOL_VERSION, "V4")
@@ -41,6 +54,13 @@ public final class Sessions {
                         .withBoolean(DefaultDriverOption.CONNECTION_WARN_INIT_ERROR, false)
                         .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                         .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
+                        .startProfile(SPECULATIVE_PROFILE)
+                        .withString(
+                                DefaultDriverOption.SPECULATIVE_EXECUTION_POLICY_CLASS,
+                                "ConstantSpeculativeExecutionPolicy")
+                        .withInt(DefaultDriverOption.SPECULATIVE_EXECUTION_MAX, MAX_EXECUTION_COUNT)
+                        .withDuration(DefaultDriverOption.SPECULATIVE_EXECUTION_DELAY, SPECULATIVE_DELAY)
+                        .endProfile()
                         .build());
         Path caFile = login.caFile();
         if (caFile != null) {

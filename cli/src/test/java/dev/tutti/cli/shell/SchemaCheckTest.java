@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +40,7 @@ class SchemaCheckTest {
     void refusesCopyIfSchemaOfConnectedNodeLacksColumn(String template, @TempDir Path directory) {
         var output = new PrintWriter(Writer.nullWriter());
         var runner = new StatementRunner(
-                new ShellSession(Login.NONE, _ -> createStaleSession("id", "title", "note")),
+                new ShellSession(Login.NONE, (_, _) -> createStaleSession("id", "title", "note")),
                 output,
                 output,
                 () -> true);
@@ -52,7 +53,7 @@ class SchemaCheckTest {
     void refusesImportWithoutHeaderIfTableWasCreatedAgainWithAnotherKey() {
         var output = new PrintWriter(Writer.nullWriter());
         var runner = new StatementRunner(
-                new ShellSession(Login.NONE, _ -> createStaleSession("title", "id")), output, output, () -> true);
+                new ShellSession(Login.NONE, (_, _) -> createStaleSession("title", "id")), output, output, () -> true);
 
         assertThatThrownBy(() -> runner.runStatement("COPY test.t FROM 't.csv' WITH HEADER = false"))
                 .hasMessageContaining("has the columns [title, id]");
@@ -82,7 +83,9 @@ class SchemaCheckTest {
         var columns = DefaultColumnDefinitions.valueOf(
                 Stream.of(resultColumnNames).map(SchemaCheckTest::createColumn).toList());
         var result = createStub(ResultSet.class, Map.of("getColumnDefinitions", columns));
-        return createStub(CqlSession.class, Map.of("refreshSchema", schema, "execute", result));
+        return createStub(
+                CqlSession.class,
+                Map.of("refreshSchemaAsync", CompletableFuture.completedFuture(schema), "execute", result));
     }
 
     private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethodName) {
