@@ -28,5 +28,6 @@ A fill on such a disk still needs only the acceptors and one seal, because no qu
 - A rebooted node stores writes about one tick later than before. A round has one more flag.
 
 **Tests.** `DiskProofTest` (`refusesBlockLevelImageFromJustAfterLastContactAcrossRebootByDefault`, `refusesImageWhoseMarkerIsErasedByPowerLossDuringItsStartByDefault`,
-`neverVotesWithRebootedImageBesideRunningAcceptorByDefault`), `LostEpochTest`, `RolledBackSealTest.admitsNoWriteBelowPairWatermarkOfLostStartByDefault`,
+`neverVotesWithRebootedImageBesideRunningAcceptorByDefault`), `LostEpochTest`, `RolledBackSealTest` (`admitsNoWriteBelowPairWatermarkOfLostStartByDefault`,
+`admitsNoWriteWithConfirmedEpochUntilAllPeersHaveRecordedTheStart`),
 `RoundTest.admitsWritesAfterRestartOnlyOncePeerHasLoggedTheStart`, and `RestartRecoveryTest` for what must recover by itself. The simulator's profiles `MIXED` and `OLD_DISKS` excuse no old disk.

@@ -18,3 +18,17 @@ A model that had not written these tests went through each check that had been d
 | Tests of stale nodes and of timed proofs now set a switch | The default refuses the change or the quorum that they need. `SilentMemberTest`, `StaleSchemaTest`, `RolledBackSealTest` and the `ByDefault` cases of `DiskProofTest` are their twins |
 | Two recorded histories passed only after their clocks or their checker were corrected | They cannot be recorded again without the machines. Later histories were recorded on one machine, with one clock |
 | The differential test needs a running Cassandra, and generates no expiry and no filter | It now generates filters. They showed two [defects of Cassandra](cql-differential-test.md), and none of Tutti. Expiry is compared with the simulator's model instead |
+| A founder without a keyspace no longer has to keep running beside a node of an older cluster | It [now stops](bug-second-cluster-before-probe.md), because it may be a seed that lost its disk. `MembershipTest` checks that stop, and the recovery once the older node is gone |
+| `RestoreDuringUpgradeTest` checked the suffix only after the comment had been replaced | It also checks it at the completion, and runs the upgrade without a replacement |
+| `TopologyEventTest` accepted any `UP` events on a new connection, or none | It requires one for each serving node |
+| `LostAcceptorTest` removed the acceptor only with timed proofs | It runs under the default too |
+
+## Safeguards whose removal went unnoticed
+
+| Safeguard | Cause | Now |
+|---|---|---|
+| A closed catalog takes no edit | An edit now skips files that are not open, so it no longer throws, and the stopped engine refuses its write | The entry removes both checks |
+| A rebuild after a rollback waits for the acceptors | Every case had two copies, which a later rule also protects | `MetadataRollbackTest.endsNoRebuildInEarlierReplicaSetOfThree`, which loses a write without it |
+| Replicas refuse a request that predates their table | No seed reached it, although five cases of `StaleMetadataTest` fail without it | The entry names one of them |
+| A transfer cannot deliver atoms under a purged tombstone | The sweep ended at a seed that showed [stale clock samples](bug-stale-clock-samples.md). With that fix alone, the seed's node refuses the read | `StaleTransferTest.restoresNoDeletedRowFromDelayedReadRepair`, which fails only without both the stamp bound and the pin |
+| A restarted replica admits writes only once all peers have recorded its start | In the scenarios, the unconfirmed epoch refused the write too | `RolledBackSealTest.admitsNoWriteWithConfirmedEpochUntilAllPeersHaveRecordedTheStart` |

@@ -251,6 +251,29 @@ class MembershipTest {
         cluster.runForSeconds(10);
 
         assertThat(founder.getService().getTermination()).isNotDone();
+        assertThat(cluster.get(2).getService().getTermination()).isNotDone();
+    }
+
+    /** Without a keyspace, the founder is indistinguishable from a seed that lost its disk and then admitted a node. */
+    @Test
+    void stopsFounderOfClusterWithoutKeyspaceOnlyWhileNodeOfOlderClusterRuns() {
+        TestCluster cluster = TestCluster.start(2);
+        Node obsoleteNode = cluster.get(1);
+        obsoleteNode.machine.losePower();
+        Node founder = wipe(cluster.get(0)).start(List.of(), null);
+        cluster.addNode("rack1").start(List.of(founder.getAddress()), null).getService();
+
+        obsoleteNode.start();
+        assertThat(cluster.waitForFailure(founder.getService().getTermination()))
+                .hasMessageContainingAll(obsoleteNode.getAddress(), "stop that node if its cluster is obsolete");
+
+        obsoleteNode.machine.losePower();
+        founder.machine.killProcess();
+        founder.start(List.of(), null);
+        cluster.runForSeconds(10);
+
+        assertThat(founder.getService().getTermination()).isNotDone();
+        assertThat(founder.propose(createKeyspace("music", 2)).getNodes()).hasSize(2);
     }
 
     @Test

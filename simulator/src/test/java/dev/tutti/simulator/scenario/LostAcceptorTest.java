@@ -10,6 +10,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** After a power loss, no epoch is decided until the lost acceptor is replaced, and no node starts without an epoch. */
 class LostAcceptorTest {
@@ -47,9 +49,10 @@ class LostAcceptorTest {
                 .hasSize(3);
     }
 
-    @Test
-    void removesLostAcceptorAfterTrustDiskOnNodesThatWaitToRecordTheirShardCounts() {
-        Scenario scenario = Scenario.createWithTimedProofs(true, 1, 4, 3);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void removesLostAcceptorAfterTrustDiskOnNodesThatWaitToRecordTheirShardCounts(boolean trustsTimedProofs) {
+        Scenario scenario = Scenario.createWithTimedProofs(trustsTimedProofs, 1, 4, 3);
         PartitionKey key = scenario.createKey(0);
         scenario.writeToAll(key, scenario.createValue(0, 1));
         int lostNodeId = scenario.cluster.getLatestMetadata().getAcceptorIds().getFirst();

@@ -27,11 +27,7 @@ class MetadataRollbackTest {
     private final SimulatedNode restored = scenario.getNode(0);
     private final SimulatedNode newMember = scenario.getNode(1);
     private final SimulatedNode stale = scenario.getNode(2);
-    private final PartitionKey key = IntStream.range(0, 100)
-            .mapToObj(scenario::createKey)
-            .filter(candidate -> !getReplicas(candidate).isMember(newMember.getNodeId()))
-            .findFirst()
-            .orElseThrow();
+    private final PartitionKey key = findKeyWithoutReplicaAt(scenario, newMember);
 
     @Test
     void repairsWriteThatOnlyNewMemberKept() {
@@ -115,6 +111,54 @@ class MetadataRollbackTest {
                 .isNull();
     }
 
+    /** The rule for one of two replicas does not apply to three, so only the wait for the acceptors stops this rebuild. */
+    @Test
+    void endsNoRebuildInEarlierReplicaSetOfThree() {
+        var threeCopies = new Scenario(1, 4, 3);
+        SimulatedCluster cluster = threeCopies.cluster;
+        List<Integer> acceptorIds = cluster.getLatestMetadata().getAcceptorIds();
+        List<SimulatedNode> acceptors = cluster.listNodes(node -> acceptorIds.contains(node.getNodeId()));
+        SimulatedNode addedReplica = acceptors.get(0);
+        SimulatedNode restoredReplica = acceptors.get(1);
+        List<String> staleAddresses =
+                cluster.listNodes(node -> !node.equals(addedReplica) && !node.equals(restoredReplica)).stream()
+                        .map(SimulatedNode::getAddress)
+                        .toList();
+        PartitionKey movingKey = findKeyWithoutReplicaAt(threeCopies, addedReplica);
+        SimulatedDisk.Image image = restoredReplica.getMachine().getDisk().createImage();
+        threeCopies.converge();
+        long staleEpoch = restoredReplica.getMetadata().getEpoch();
+        threeCopies
+                .simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.")
+                        && (staleAddresses.contains(message.sender().address())
+                                || staleAddresses.contains(message.target().address())));
+        var change = new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(4));
+        threeCopies.simulation.await(
+                restoredReplica.call(node -> node.getCluster().propose(change)));
+        threeCopies.simulation.runFor(REBUILD_DURATION);
+        threeCopies.write(restoredReplica, ConsistencyLevel.ONE, movingKey, threeCopies.createValue(0, 1));
+        threeCopies.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(threeCopies.getCopy(addedReplica, movingKey)).containsExactly(1);
+
+        addedReplica.getMachine().losePower();
+        restoredReplica.getMachine().losePower();
+        restoredReplica.getMachine().getDisk().restore(image);
+        restoredReplica.start();
+        threeCopies.simulation.runFor(REBUILD_DURATION);
+        assertThat(restoredReplica.getMetadata().getEpoch()).isEqualTo(staleEpoch);
+        long rebuiltRangeCount = threeCopies.countRebuiltRanges(restoredReplica);
+        threeCopies.simulation.getNetwork().setDropFilter(_ -> false);
+        addedReplica.start();
+        threeCopies.converge();
+
+        threeCopies.requireAllCopies(movingKey, 1);
+        assertThat(rebuiltRangeCount)
+                .as("ranges rebuilt at epoch %d", staleEpoch)
+                .isZero();
+    }
+
     private void raiseReplicationFactor() {
         var change = new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(3));
         scenario.simulation.await(restored.call(node -> node.getCluster().propose(change)));
@@ -131,7 +175,7 @@ class MetadataRollbackTest {
                         && (message.sender().address().equals(stale.getAddress())
                                 || message.target().address().equals(stale.getAddress())));
         raiseReplicationFactor();
-        assertThat(getReplicas(key).current()).hasSize(3);
+        assertThat(getReplicas(scenario, key).current()).hasSize(3);
         scenario.writeOnlyTo(List.of(restored, newMember), key, scenario.createValue(0, 1));
 
         newMember.getMachine().losePower();
@@ -149,7 +193,15 @@ class MetadataRollbackTest {
         scenario.converge();
     }
 
-    private ReplicaSet getReplicas(PartitionKey partition) {
+    private static PartitionKey findKeyWithoutReplicaAt(Scenario scenario, SimulatedNode node) {
+        return IntStream.range(0, 100)
+                .mapToObj(scenario::createKey)
+                .filter(candidate -> !getReplicas(scenario, candidate).isMember(node.getNodeId()))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static ReplicaSet getReplicas(Scenario scenario, PartitionKey partition) {
         int rangeCount = scenario.cluster.getLatestMetadata().getRangeCount();
         return scenario.cluster.getKeyspace().replicaSets().get(Tokens.getRange(partition.token(), rangeCount));
     }

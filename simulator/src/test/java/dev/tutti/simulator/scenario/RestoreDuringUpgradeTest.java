@@ -23,6 +23,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores at protocol version 3, which has no metadata change for earlier deletes or for a role with its rights. */
 class RestoreDuringUpgradeTest {
@@ -30,8 +32,9 @@ class RestoreDuringUpgradeTest {
             1, Layouts.createFixedLayout(3, 3, (int) Scenario.GRACE.toSeconds()).withMaxProtocolVersion(3));
     private final SimulatedNode saver = scenario.getNode(2);
 
-    @Test
-    void keepsEarlierDeletesInTheCommentUntilTheUpgradeEnds() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsEarlierDeletesInTheCommentUntilTheUpgradeEnds(boolean isCommentReplaced) {
         scenario.cluster.apply(
                 new SchemaChange.DropColumns(KEYSPACE, SimulatedCluster.TABLES.getFirst(), List.of("second"), false));
         scenario.writeToAll(scenario.createKey(0), scenario.createDelete(0), scenario.createValue(1, 1));
@@ -52,12 +55,18 @@ class RestoreDuringUpgradeTest {
                 .usingRecursiveComparison()
                 .comparingOnlyFields("options", "columnDrops", "timestampFloorMicros")
                 .isEqualTo(source);
-        // A node of b18cc03 replaces the whole comment.
-        scenario.cluster.apply(new SchemaChange.AlterTableOptions(
-                KEYSPACE, FIRST_RESTORED_TABLE, null, null, source.options().comment()));
+        var expectedDeletions = new DeferredDeletions(source.timestampFloorMicros(), source.columnDrops());
+        assertThat(DeferredDeletions.parseComment(getRestoredTable().options().comment()))
+                .as("the suffix when the restore completes")
+                .isEqualTo(expectedDeletions);
+        if (isCommentReplaced) {
+            // A node of b18cc03 replaces the whole comment.
+            scenario.cluster.apply(new SchemaChange.AlterTableOptions(
+                    KEYSPACE, FIRST_RESTORED_TABLE, null, null, source.options().comment()));
+        }
         scenario.simulation.runFor(Duration.ofSeconds(4));
         assertThat(DeferredDeletions.parseComment(getRestoredTable().options().comment()))
-                .isEqualTo(new DeferredDeletions(source.timestampFloorMicros(), source.columnDrops()));
+                .isEqualTo(expectedDeletions);
         assertThat(getRestoredTable().columnDrops()).isEmpty();
 
         scenario.cluster.setMaxProtocolVersion(4);

@@ -143,6 +143,33 @@ class RolledBackSealTest {
         scenario.inspectReplicas().requireIdenticalCopies();
     }
 
+    /** The acceptors confirm the epoch and one peer supplies a seal, but the other has not recorded the start. */
+    @Test
+    void admitsNoWriteWithConfirmedEpochUntilAllPeersHaveRecordedTheStart() {
+        scenario = new Scenario(1, 3, 3);
+        SimulatedNode restored = rollBackBesideStoppedPeer();
+        String witnessAddress = scenario.getNode(2).getAddress();
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("round")
+                        && (message.sender().address().equals(witnessAddress)
+                                || message.target().address().equals(witnessAddress)));
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        long epoch = restored.getMetadata().getEpoch();
+        boolean isEpochConfirmed = scenario.simulation.await(
+                restored.call(node -> node.getCluster().confirmLatestEpoch(epoch)));
+        assertThat(isEpochConfirmed).isTrue();
+
+        assertThat(listRangesThatRefuseWrites(restored))
+                .hasSize(scenario.cluster.getLatestMetadata().getRangeCount());
+
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.converge();
+        assertThat(scenario.countRebuiltRanges(restored)).isPositive();
+        assertThat(listRangesThatRefuseWrites(restored)).isEmpty();
+    }
+
     /** Returns the restored node, which reaches only a peer that has witnessed nothing that the image lacks. */
     private SimulatedNode rollBackBesideStoppedPeer() {
         SimulatedNode restored = scenario.getNode(0);

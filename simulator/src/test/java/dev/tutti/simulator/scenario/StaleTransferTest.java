@@ -10,10 +10,12 @@ import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.transfer.TransferSettings;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -120,6 +122,27 @@ class StaleTransferTest {
         scenario.requireAllCopies(key);
     }
 
+    /** The pull is for the second row. Its lower stamp bound omits the first, and its pin keeps that row's tombstone. */
+    @Test
+    void restoresNoDeletedRowFromDelayedReadRepair() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.converge();
+        scenario.pauseRepair();
+        scenario.writeOnlyTo(List.of(source), key, scenario.createValue(1, 2));
+        network.setDropFilter(message -> message.getRpcMethod().startsWith("round") || intercept(message, "pull.open"));
+        var _ = new Client(scenario.cluster, source, 0).read(key, ConsistencyLevel.ALL);
+        scenario.simulation.runUntil(() -> !heldPages.isEmpty());
+        network.setDropFilter(_ -> false);
+
+        scenario.writeToAll(key, scenario.createDelete(0));
+        scenario.passGrace();
+        scenario.compact(receiver);
+        heldPages.forEach(network::deliver);
+        scenario.converge();
+
+        scenario.requireAllCopies(key, 2);
+    }
+
     private void holdPagesOfSingleCopy() {
         scenario.writeOnlyTo(List.of(source), key, scenario.createValue(0, 1));
         network.setDropFilter(this::intercept);
@@ -135,15 +158,19 @@ class StaleTransferTest {
         scenario.simulation.runFor(REBUILD_DURATION);
     }
 
-    /** Holds the pages for receiver, and keeps the write from every other replica. */
     private boolean intercept(Message message) {
+        return intercept(message, "transfer.page");
+    }
+
+    /** Holds the responses to receiver's calls of pageMethod, and keeps the write from every other replica. */
+    private boolean intercept(Message message, String pageMethod) {
         String method = message.getRpcMethod();
         if (method.equals("round")
                 && message.sender().address().equals(source.getAddress())
                 && message.target().address().equals(receiver.getAddress())) {
             roundRequests.add(message);
         }
-        if (method.equals("transfer.page") && message.sender().address().equals(receiver.getAddress())) {
+        if (method.equals(pageMethod) && message.sender().address().equals(receiver.getAddress())) {
             pageCallIds.add(message.getRpcCallId());
             return false;
         }
@@ -153,7 +180,7 @@ class StaleTransferTest {
             heldPages.add(message);
             return true;
         }
-        return method.equals("transfer.page") || method.startsWith("hints.");
+        return method.equals(pageMethod) || method.startsWith("hints.");
     }
 
     private static ClusterLayout createLayout() {
