@@ -11,7 +11,7 @@ during `trust-disk` removed rows that the command had just restored.
 step is abandoned if that holds at its commit, or if a block that it skipped has been restored.
 
 A related lead had no known trigger: a file was deleted when a floating-point estimate of its visible bytes was not above 0. That decision now uses only
-tokens and ranges (`TokenShare.overlaps`).
+tokens and ranges (`TokenShare.overlaps`). `RangeBoundaryTest` fails if a rounded estimate decides it; no input is known for which the former code failed.
 
 **Cost.** Until the rebuild or `trust-disk`, that file's span is not merged into the base run, and `tutti compact` fails.
 

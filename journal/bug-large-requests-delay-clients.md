@@ -17,10 +17,12 @@ Three nodes with 1 GiB each shared two cores with the clients; three runs of 40 
 
 **Rejected,** by calculation. With virtual finish times, a large request would wait for hundreds of rounds of smaller ones, and so time out.
 
-**What remains.** A request still waits for the large one that is running, since that may hold more than its whole pool, and for the processors and the collector that it keeps busy.
+**Second fix.** If the first run of a `SELECT` would wait, it assumes a result of 32 KiB, which the memory for small reads covers. If the result is larger, it starts over, at the cost of one read.
+
+**What remains.** A read of about 32 KiB or more still waits for the large one that is running, since that may hold more than its whole pool, and for the processors and the collector that it keeps busy.
 A fix needs values that are split like rows, which changes every format.
 
 **Cost.** Fewer large reads succeeded under this overload, as the table shows; the runs varied widely.
 
-**Tests.** `MemoryBudgetTest.smallerWaitersPassEachOldestOneByHalfOfItsSize` and `ResultMemoryTest.servesReadAheadOfMuchLargerWaiters`.
-`CqlKnownIssuesTest.servesFirstSmallReadWhileLargeResultHoldsThePool` is an expected failure.
+**Tests.** `MemoryBudgetTest.smallerWaitersPassEachOldestOneByHalfOfItsSize`; `ResultMemoryTest.servesReadAheadOfMuchLargerWaiters` and `servesFirstSmallReadWhileLargeResultHoldsThePool`.
+`CqlKnownIssuesTest.servesMediumReadWhileLargeResultHoldsThePool` is an expected failure.

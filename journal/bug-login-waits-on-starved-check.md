@@ -10,4 +10,4 @@
 
 **Cost.** One pass over at most 32 queued checks per login.
 
-**Test.** `HashQueueTest.runsSharedCheckAtRankOfItsBestClient`.
+**Test.** `HashQueueTest.runsSharedCheckAtRankOfItsBestClient` and `PasswordAuthenticatorTest.promotesSharedCheckForClientWithoutMismatches`.

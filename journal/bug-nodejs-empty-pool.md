@@ -16,6 +16,10 @@ connection goes through them for every peer that has not served since it drained
 **A blocked event loop.** A second model-run test found a gap. The tracker assumed that the driver has applied the rows 200 ms after their read. If the application blocks its event loop for longer, the driver
 handles `DOWN` before the rows and discards it. With tasks of 230 ms, five of six sessions lost a node in two rolling restarts, and one failed 7 writes; with tasks of 50 ms none did.
 Each status is now repeated just before the response to the next read of the peers, when the earlier rows must have been applied. `UP` is sent only then.
+Ten sessions, six of them with tasks of 230 to 400 ms, then kept all nodes and failed no request in two rolling restarts.
+
+**Still open.** When all nodes were then stopped, the session with tasks of 400 ms had not read the true data centers within the last node's 5 s, and lost two nodes. A restarted node cannot tell
+such a session from others, and taking each through the steps would close all its other pools. `sendsDownToNodeJsDriverThatIgnoredANodeWhenAllStopped` is the expected failure.
 
 **Cost.** Three more reads of the node tables for such a control connection.
 

@@ -12,7 +12,7 @@ Setting the same password keeps the hash, as does renewing certificates, so repe
 a role, gives only its position. Logs hold only a statement's kind and table, and the shell's history already omitted such statements.
 
 **Regressions.** A model-run test of the first fix found two. The shell has a connection to each node, so it failed after changing its own password; it now logs in again
-(`SecurityTest.shellContinuesAfterChangingItsOwnPassword`). And the comparison with the old hash counted as a wrong guess, whose pause made `ALTER ROLE` five times slower; it is now part of the hashing.
+(`SecurityTest.shellContinuesAfterChangingItsOwnPassword`). And the comparison with the old hash counted as a wrong guess, whose pause made `ALTER ROLE` five times slower; it is now part of the hashing (`AccessControlTest.changesPasswordWithoutALoginCheck`).
 
 **Cost.** An application whose password is changed must get the new one before it can continue; the manual describes a rotation through a second role. `ALTER ROLE` hashes twice.
 

@@ -15,10 +15,12 @@ number for one more client.
 **Second fix,** for clients that share an address. Within an address, the queue ranks role names in the same way. At `client.max_connections_per_address`, that address's oldest
 connection without a login gives way. At the limit of descriptors, the older half of all such connections do, and the new socket's number may exceed the clients' share by at most 2% of the limit.
 
+**Third fix,** for guesses at the client's role from its address. A client repeats its password, so the retry of a check that the full queue refused precedes others of its rank. A guesser that repeats each guess gains the same.
+
 **What no node can fix.** A right password and a guess look the same until they are hashed. So guesses at the client's role from its own address, or each with a new address or role name, can still delay a role's first
 login. A lockout was rejected, since it lets a stranger keep a role out for good.
 
-**Cost.** Up to 2 KiB outside the memory budget for each connection that has not logged in, and a second hashing thread.
+**Cost.** Up to 2 KiB outside the memory budget for each connection that has not logged in, a second hashing thread, and about 2 MB for the refusals.
 
-**Tests.** `HashQueueTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`;
+**Tests.** `HashQueueTest`, `PasswordAuthenticatorTest`, `FramingTest.acceptsASplitStartupWhileOthersExhaustTheLoginBudget` and `ClientListenerTest.replacesTheOldestConnectionWithoutLoginAtTheLimit`;
 `OpenFileLimitTest`. `SecurityKnownIssuesTest.admitsLoginBesideGuessesAtItsRoleFromItsAddress` is an expected failure.

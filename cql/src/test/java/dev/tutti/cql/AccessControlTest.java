@@ -52,6 +52,19 @@ class AccessControlTest {
         return client;
     }
 
+    /** A mismatch in checkPassword costs the pause for a wrong password. */
+    @Test
+    void changesPasswordWithoutALoginCheck() {
+        node.checkedRoleNames.clear();
+
+        administrator.run("ALTER ROLE app WITH PASSWORD = 'changed'");
+        logIn("app", "changed").run("SELECT key FROM system.local");
+
+        assertThat(node.checkedRoleNames)
+                .as("checks, including that of the login")
+                .containsExactly("app");
+    }
+
     @Test
     void servesNothingBeforeLoginAndClosesAfterThreeFailures() {
         TestClient client = start();

@@ -11,6 +11,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.testing.ExpectedFailure;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,15 +90,17 @@ class CqlKnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("first small read beside a large result")
-    void servesFirstSmallReadWhileLargeResultHoldsThePool() {
+    @ExpectedFailure("read of 300 KiB beside a large result")
+    void servesMediumReadWhileLargeResultHoldsThePool() {
         TestClient client = node.connect();
-        client.run("CREATE TABLE t (k int PRIMARY KEY)");
+        client.run("CREATE TABLE t (k int PRIMARY KEY, v blob)");
+        client.call(TestClient.createExecute(
+                client.prepare("INSERT INTO t (k, v) VALUES (1, ?)"), ByteBuffer.allocate(300 << 10)));
         MemoryAccount memory = node.loop.getMemory();
         memory.createReservation(MemoryPool.RESULT).forceResize(memory.getSharedCapacityBytes(MemoryPool.RESULT));
 
-        assertThat(client.call(new Query("SELECT k FROM t WHERE k = 1")))
-                .as("first small read beside a large result")
+        assertThat(client.call(new Query("SELECT v FROM t WHERE k = 1")))
+                .as("read of 300 KiB beside a large result")
                 .isInstanceOf(Rows.class);
     }
 

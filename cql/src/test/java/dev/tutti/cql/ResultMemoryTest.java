@@ -72,6 +72,13 @@ final class ResultMemoryTest {
     }
 
     @Test
+    void servesFirstSmallReadWhileLargeResultHoldsThePool() {
+        otherWork.forceResize(poolBytes);
+
+        assertThat(client.call(new Query("SELECT k FROM t WHERE k = -1"))).isInstanceOf(Rows.class);
+    }
+
+    @Test
     void servesBurstOfMediumReadsWhileLargeOnesWait() {
         Prepared insert = client.prepare("INSERT INTO t (k, v) VALUES (?, ?)");
         client.call(TestClient.createExecute(insert, TestClient.encodeInt(-2), ByteBuffer.allocate(12 << 10)));
@@ -111,11 +118,14 @@ final class ResultMemoryTest {
 
     @Test
     void servesReadAheadOfMuchLargerWaiters() {
+        client.call(TestClient.createExecute(
+                client.prepare("INSERT INTO t (k, v) VALUES (-2, ?)"), ByteBuffer.allocate(100 << 10)));
+        Message read = TestClient.createExecute(select, TestClient.encodeInt(-2));
+        client.call(read);
         otherWork.forceResize(poolBytes);
         Reservation waitingWork = node.loop.getMemory().createReservation(MemoryPool.RESULT);
         CompletableFuture<Void> grant = waitingWork.acquire(poolBytes);
-        // A plan that has not run counts as large.
-        client.send(client.encode(1, new Query("SELECT k FROM t WHERE k = -1")));
+        client.send(client.encode(1, read));
         node.simulation.runFor(Duration.ofMillis(100));
 
         otherWork.release();
@@ -127,6 +137,7 @@ final class ResultMemoryTest {
 
     @Test
     void refusesReadThatWaitsTooLong() {
+        recordLargeEstimate();
         otherWork.forceResize(poolBytes);
         int readCount = node.data.getReadCount();
 
@@ -157,6 +168,7 @@ final class ResultMemoryTest {
 
     @Test
     void dropsWaitingReadsOfClientThatHasLeft() {
+        recordLargeEstimate();
         otherWork.forceResize(poolBytes);
         int readCount = node.data.getReadCount();
         sendReads(client, 50);
@@ -189,6 +201,11 @@ final class ResultMemoryTest {
         otherWork.release();
 
         assertThat(((Rows) client.receiveFrame().message).getData()).hasSize(10);
+    }
+
+    private void recordLargeEstimate() {
+        sendReads(client, 1);
+        assertLargeRows(client.receiveAll(), 1);
     }
 
     private void sendReads(TestClient sender, int count) {

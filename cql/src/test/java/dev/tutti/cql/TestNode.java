@@ -29,6 +29,9 @@ final class TestNode implements Authenticator {
     /** What the observer was told, as "kind error description". */
     final List<String> observations = new ArrayList<>();
 
+    /** The role names of all calls of checkPassword. */
+    final List<String> checkedRoleNames = new ArrayList<>();
+
     final EventLoop loop;
     private boolean isLoginRequired;
     private String administratorPassword = ADMINISTRATOR_PASSWORD;
@@ -109,6 +112,7 @@ final class TestNode implements Authenticator {
     @Override
     public CompletableFuture<LoginResult> checkPassword(
             String roleName, String password, String passwordHash, String clientAddress) {
+        checkedRoleNames.add(roleName);
         if (roleName.equals(ADMINISTRATOR) && password.equals(administratorPassword)) {
             return CompletableFuture.completedFuture(LoginResult.ACCEPTED_AS_ADMINISTRATOR);
         }

@@ -14,10 +14,13 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -403,6 +406,22 @@ class TopologyEventTest {
         receiveEvents(control);
 
         assertThat(readPeers(control)).startsWith("DOWN /10.0.0.2:9042", "ROWS dc1");
+    }
+
+    @Nested
+    class TopologyKnownIssuesTest {
+        @Test
+        @ExpectedFailure("events after a stop of all nodes")
+        void sendsDownToNodeJsDriverThatIgnoredANodeWhenAllStopped() {
+            // The restarted node has no record that the driver has closed its pool for node 2.
+            TestClient control = openControlConnection("Apache Cassandra Node.js Driver", "4.8.0");
+            List<String> firstEvents = readPeers(control);
+            node.simulation.runFor(Duration.ofSeconds(5));
+
+            assertThat(Stream.concat(firstEvents.stream(), readPeers(control).stream()))
+                    .as("events after a stop of all nodes")
+                    .contains("DOWN /10.0.0.2:9042");
+        }
     }
 
     /** Returns the data center of node 2 among the events that precede and follow it. */

@@ -5,6 +5,7 @@ import dev.tutti.core.data.ReadResultBuilder;
 /** The sizes that one plan's recent executions on one shard needed, as maxima that decay. Confined to its loop. */
 final class ResultEstimate {
     private static final int MIN_READ_LIMIT_BYTES = 4 << 10;
+    private static final int PROBE_LIMIT_BYTES = 32 << 10;
 
     /** Below this size a read's limit is a power of two, and above it a multiple, so that equal reads stay equal. */
     private static final int LIMIT_STEP_BYTES = 128 << 10;
@@ -16,10 +17,19 @@ final class ResultEstimate {
 
     private long resultBytes = UNKNOWN;
     private long heldBytes = UNKNOWN;
+    private boolean hasProbe;
+
+    /** Returns true for the one execution that may assume a small result while the size is unknown. */
+    boolean tryStartProbe() {
+        boolean isGranted = resultBytes == UNKNOWN && !hasProbe;
+        hasProbe |= isGranted;
+        return isGranted;
+    }
 
     /** Returns the size that a read's result is unlikely to exceed. A first burst must not count as small. */
-    int getReadLimitBytes() {
-        return resultBytes == UNKNOWN ? ReadResultBuilder.MAX_RESULT_BYTES : computeLimit((int) resultBytes);
+    int getReadLimitBytes(boolean isProbe) {
+        int defaultLimitBytes = isProbe ? PROBE_LIMIT_BYTES : ReadResultBuilder.MAX_RESULT_BYTES;
+        return resultBytes == UNKNOWN ? defaultLimitBytes : computeLimit((int) resultBytes);
     }
 
     static int computeLimit(int expectedBytes) {

@@ -54,6 +54,9 @@ public final class ResultMemory {
     private long inFlightBytes;
     private boolean isFinished;
 
+    /** Whether this first execution of its plan assumes a small result, instead of waiting behind large ones. */
+    private boolean isProbe;
+
     /** @param previous the execution of the same statement that ran short, if any */
     ResultMemory(Session session, Plan plan, @Nullable ResultMemory previous) {
         reservation = session.getShard().getLoop().getMemory().createReservation(MemoryPool.RESULT);
@@ -72,10 +75,16 @@ public final class ResultMemory {
         long minBaseBytes = baseBytes;
         long byteCount = estimateReservation(minBaseBytes, readsReplicas);
         ResultQueue queue = session.getResultQueue(byteCount);
-        return queue.tryReserve(reservation, byteCount)
-                ? null
-                : queue.add(
-                        reservation, () -> estimateReservation(minBaseBytes, readsReplicas), arrivalNanos, isRestart);
+        if (queue.tryReserve(reservation, byteCount)) {
+            return null;
+        }
+        // A restart bypasses the queue's limit, so a long queue starts no probe.
+        if (readsReplicas && !isRestart && queue.isShort() && estimate.tryStartProbe()) {
+            isProbe = true;
+            baseBytes = minBaseBytes;
+            return start(true, arrivalNanos);
+        }
+        return queue.add(reservation, () -> estimateReservation(minBaseBytes, readsReplicas), arrivalNanos, isRestart);
     }
 
     /** Sets baseBytes from the plan's current estimate, and returns the reservation for it. */
@@ -86,7 +95,7 @@ public final class ResultMemory {
 
     /** Returns the {@link dev.tutti.core.data.ReadCommand#reservedBytes} of the next read. */
     public int getReadLimitBytes() {
-        return Math.max(minReadLimitBytes, estimate.getReadLimitBytes());
+        return Math.max(minReadLimitBytes, estimate.getReadLimitBytes(isProbe));
     }
 
     /** Returns whether a further read of byteCount may start before the earlier ones are consumed. */

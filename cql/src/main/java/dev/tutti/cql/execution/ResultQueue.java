@@ -95,6 +95,10 @@ final class ResultQueue {
         }
     }
 
+    boolean isShort() {
+        return entries.size() < MIN_CAPACITY;
+    }
+
     private boolean isFull() {
         int count = entries.size();
         return (count >= MIN_CAPACITY

@@ -31,10 +31,11 @@ final class HashQueue {
             long sequence,
             String address,
             String roleKey,
+            boolean isRetry,
             Supplier<@Nullable T> computation,
             CompletableFuture<T> result) {
         Task<T> withClient(String newAddress, String newRoleKey) {
-            return new Task<>(sequence, newAddress, newRoleKey, computation, result);
+            return new Task<>(sequence, newAddress, newRoleKey, isRetry, computation, result);
         }
     }
 
@@ -55,6 +56,7 @@ final class HashQueue {
     private final List<Task<?>> tasks = new ArrayList<>();
     private final Comparator<Task<?>> taskOrder = Comparator.<Task<?>>comparingLong(task -> getRank(task.address()))
             .thenComparingLong(task -> getRank(task.roleKey()))
+            .thenComparing(task -> !task.isRetry())
             .thenComparingLong(Task::sequence);
 
     private long nextSequence;
@@ -64,11 +66,17 @@ final class HashQueue {
      * @param computation returns null for a mismatch
      */
     <T> CompletableFuture<T> submitHashing(String address, String roleName, Supplier<@Nullable T> computation) {
+        return submitHashing(address, roleName, false, computation);
+    }
+
+    /** @param isRetry whether the same password was refused before, which lets it precede others of equal rank */
+    <T> CompletableFuture<T> submitHashing(
+            String address, String roleName, boolean isRetry, Supplier<@Nullable T> computation) {
         var result = new CompletableFuture<T>();
         String roleKey = createRoleKey(address, roleName);
         Task<?> refused = null;
         synchronized (this) {
-            var task = new Task<T>(nextSequence++, address, roleKey, computation, result);
+            var task = new Task<T>(nextSequence++, address, roleKey, isRetry, computation, result);
             tasks.add(task);
             addRank(task, 1);
             if (tasks.size() > MAX_QUEUED_HASHES) {

@@ -3,6 +3,7 @@ package dev.tutti.server.security;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.server.config.ConfigurationException;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class PasswordAuthenticator implements Authenticator {
     private static final Logger LOGGER = LoggerFactory.getLogger(PasswordAuthenticator.class);
     private static final int MAX_REMEMBERED_CHECKS = 1024;
+    private static final int MAX_REMEMBERED_REFUSALS = 16_384;
 
     /**
      * After a mismatch, the thread pauses for this multiple of the hash's time, so guessing gets a quarter of a core.
@@ -51,6 +53,10 @@ public final class PasswordAuthenticator implements Authenticator {
     /** Keyed by a MAC under a key of this process. A null value is a mismatch, which the cache does not keep. */
     private final AsyncCache<String, Boolean> checks =
             Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_CHECKS).buildAsync();
+
+    /** The hash codes of the keys of checks that a full queue refused. A client repeats its password, unlike a guesser. */
+    private final Cache<Integer, Boolean> refusals =
+            Caffeine.newBuilder().maximumSize(MAX_REMEMBERED_REFUSALS).build();
 
     private final SecretKeySpec macKey =
             new SecretKeySpec(PasswordHash.generatePassword().getBytes(UTF_8), MAC_ALGORITHM);
@@ -96,12 +102,19 @@ public final class PasswordAuthenticator implements Authenticator {
         String hash = storedHash == null ? ABSENT_ROLE_HASH : storedHash;
         LoginResult success = isAdministrator ? LoginResult.ACCEPTED_AS_ADMINISTRATOR : LoginResult.ACCEPTED;
         HashQueue queue = isAdministrator ? administratorHashes : roleHashes;
+        String key = computeMac(hash + "$" + password);
+        boolean isRetry = refusals.asMap().remove(key.hashCode()) != null;
         CompletableFuture<Boolean> check = checks.get(
-                computeMac(hash + "$" + password),
+                key,
                 (_, _) -> queue.submitHashing(
-                        clientAddress, roleName, () -> checkWithPenalty(password, hash) ? true : null));
+                        clientAddress, roleName, isRetry, () -> checkWithPenalty(password, hash) ? true : null));
         queue.promoteTask(check, clientAddress, roleName);
-        return check.thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
+        return check.whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        refusals.put(key.hashCode(), true);
+                    }
+                })
+                .thenApply(isMatch -> isMatch == null ? LoginResult.REJECTED : success);
     }
 
     @Override
