@@ -299,6 +299,25 @@ class PagingTest {
     }
 
     @Test
+    void countsBesideWritesAtTheHeadWhileRepairOmitsEarlierDeletes() {
+        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 30) + ")");
+        // In reverse order, each state has another first row, and the first 40 have one tombstone fewer than the one
+        // before.
+        var states = new ArrayDeque<Runnable>();
+        for (int index = 0; index < 140; index++) {
+            client.run("UPDATE t SET v = '" + index + "' WHERE k = 1 AND c = 0");
+            if (index >= 100) {
+                client.run("DELETE FROM t WHERE k = 1 AND c = " + index);
+            }
+            states.push(node.data.captureRows());
+        }
+        node.data.setMaxReadRowCount(10);
+        node.data.setReadListener(() -> states.pop().run());
+
+        assertThat(client.select("SELECT count(*) FROM t WHERE k = 1")).containsExactly("30");
+    }
+
+    @Test
     void refusesALimitedResponseWhoseFirstAndLastRowsChangeDuringEveryRead() {
         client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 3_000) + ")");
         node.data.setMaxReadRowCount(700);

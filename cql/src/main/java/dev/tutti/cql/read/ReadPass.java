@@ -65,6 +65,14 @@ final class ReadPass {
         return previous == null ? 1 : previous.getPassCount() + 1;
     }
 
+    /** Counts the passes, except those that differ beyond the head only by tombstones that repair has omitted. */
+    int getConflictCount() {
+        return previous == null
+                ? 1
+                : previous.getConflictCount()
+                        + (rowsBeyondHead.hasOnlyLostTombstonesSince(previous.rowsBeyondHead) ? 0 : 1);
+    }
+
     ReadCommand getFirstCommand() {
         return firstCommand;
     }

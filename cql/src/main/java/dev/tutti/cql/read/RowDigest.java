@@ -21,6 +21,11 @@ final class RowDigest {
 
     private final byte @Nullable [] boundary;
     private long hash;
+
+    /** The part of hash that the recent tombstones contribute, and their number. */
+    private long tombstoneHash;
+
+    private long tombstoneCount;
     private boolean isEmpty = true;
 
     /** The newest partition or range tombstone of the first result, whose slices include those of the others. */
@@ -38,7 +43,7 @@ final class RowDigest {
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             if (row.isRegular()) {
                 if (boundary == null || (row.compareKey(boundary) < 0) == command.isReversed()) {
-                    hash += computeRowHash(command, row, atom);
+                    addRow(command, row, atom);
                 }
             } else if (row.keyKind() != RowKeys.STATIC
                     && deletesBeyondBoundary(command, row)
@@ -61,20 +66,23 @@ final class RowDigest {
     }
 
     /** Recent tombstones count, since they reveal a row that came and went. Repair omits older ones at any time. */
-    private static long computeRowHash(ReadCommand command, RowCursor row, AtomCursor atom) {
+    private void addRow(ReadCommand command, RowCursor row, AtomCursor atom) {
         long recentStamp = (command.nowSeconds() - RECENT_SECONDS) * MICROS_PER_SECOND;
         long keyHash = row.computeKeyHash();
-        long rowHash = 0;
         boolean hasMarker = false;
         for (atom.reset(row); atom.next(); ) {
             boolean isLive = atom.isLive(command.nowSeconds());
             // Behind a live marker, unselected cells do not even decide whether the row exists.
             if ((isLive || atom.stamp() > recentStamp) && !(hasMarker && command.isUnselected(atom.columnId()))) {
-                rowHash += atom.computeHash(keyHash);
+                long atomHash = atom.computeHash(keyHash);
+                hash += atomHash;
+                if (!isLive) {
+                    tombstoneHash += atomHash;
+                    tombstoneCount++;
+                }
             }
             hasMarker |= isLive && atom.columnId() == Atoms.ROW_MARKER_COLUMN;
         }
-        return rowHash;
     }
 
     /** Returns a hash of the selected static cells, and of whether any static cell is live. */
@@ -90,6 +98,10 @@ final class RowDigest {
             }
         }
         return Bytes.combineHashes(cellHash, isLive ? 1 : 0);
+    }
+
+    boolean hasOnlyLostTombstonesSince(RowDigest earlier) {
+        return tombstoneCount < earlier.tombstoneCount && hash - tombstoneHash == earlier.hash - earlier.tombstoneHash;
     }
 
     boolean isUnchangedSince(RowDigest earlier) {

@@ -81,7 +81,9 @@ final class SelectExecution {
     private static final long MAX_EVALUATION_MILLIS = 10_000;
 
     /** A response that joins several reads of a partition fails once writes have spoiled this many passes. */
-    private static final int MAX_PASS_COUNT = 3;
+    private static final int MAX_PASS_COUNT = 10;
+
+    private static final int MAX_CONFLICT_COUNT = 3;
 
     private static final long NOT_REPEATING = -1;
 
@@ -342,12 +344,12 @@ final class SelectExecution {
             read.send();
         } else if (pass.isWholeAtLastRead()) {
             finishRead(read, read.finalBoundary);
-        } else if (pass.getPassCount() < MAX_PASS_COUNT) {
+        } else if (pass.getPassCount() < MAX_PASS_COUNT && pass.getConflictCount() < MAX_CONFLICT_COUNT) {
             read.restartPass();
         } else {
             throw CqlException.invalid(
                     "A partition of " + template.table() + " is too large for one read, and changed during each of "
-                            + MAX_PASS_COUNT
+                            + pass.getPassCount()
                             + " attempts, so the result could show part of a write. Restrict its clustering columns, page"
                             + " through its rows, or set cql.allow_partial_writes_in_large_results");
         }

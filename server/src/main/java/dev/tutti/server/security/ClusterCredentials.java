@@ -94,6 +94,10 @@ public record ClusterCredentials(Path directory) {
         if (Files.exists(getCaFile())) {
             return CertificateAuthority.load(getCaFile(), keyFile);
         }
+        if (Files.exists(keyFile)) {
+            throw new IOException(getCaFile() + " is missing, and a new CA would overwrite " + keyFile
+                    + ". Copy ca.pem from a node's directory, or use an empty directory for a new cluster");
+        }
         CertificateAuthority authority = CertificateAuthority.generate();
         writePrivateFile(keyFile, authority.identity().formatKey());
         writePrivateFile(getCaFile(), authority.identity().formatCertificate());

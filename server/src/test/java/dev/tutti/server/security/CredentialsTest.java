@@ -35,6 +35,17 @@ class CredentialsTest {
     }
 
     @Test
+    void keepsTheCaKeyIfItsCertificateIsMissing() throws IOException {
+        Path keyFile = cluster.directory().resolve("ca-key.pem");
+        String expectedKey = Files.readString(keyFile);
+        Files.delete(cluster.getCaFile());
+
+        assertThatThrownBy(() -> cluster.generate(List.of(SECOND_ADDRESS))).hasMessageContaining("ca.pem is missing");
+
+        assertThat(keyFile).hasContent(expectedKey);
+    }
+
+    @Test
     void givesNodesNoPasswordAndNoCaKey() throws IOException {
         String caKey = Files.readString(cluster.directory().resolve("ca-key.pem"));
 
