@@ -1,5 +1,7 @@
 package dev.tutti.storage;
 
+import java.util.function.BiConsumer;
+import dev.tutti.core.data.PartitionTombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
@@ -96,15 +98,68 @@ class ManyRangeTombstonesTest {
                 .isNotZero();
         assertThat(readRows(large, readOne)).containsExactly(0);
         // Tombstones that a replica may lack are part of the result.
-        assertThat(large.await(large.startRead(readAll)).oversizeBytes())
-                .isGreaterThan(ReadResultBuilder.MAX_ANSWER_BYTES);
+        assertThat(readRows(large, readAll)).isEqualTo(expectedRows);
+assertThat(readRows(large, reversed)).isEqualTo(expectedRows);
+for (ReadCommand command : List.of(readAll, reversed)) {
+assertThat(readDeletionTimes(large, command, 9_000)).isEqualTo(IntStream.range(0, 9_000).mapToLong(row -> row >= 99 && row < 8_700 ? 4 : 2).toArray());
+}
         ReadResult listing = large.await(large.startListing(listAll, new ListingScope(EngineFixture.ALL_RANGES, 1)));
         assertThat(RangeListing.decode(KEY.tableId(), listing))
                 .singleElement()
                 .matches(partition -> partition.result() == null);
     }
 
-    private static byte[] createLongKey(int row) {
+    /** Each delete of a queue covers all earlier ones. Together they exceed the largest result. */
+@Test
+void readsRowsUnderNestedRangeTombstonesThatReplicasMayLack() {
+var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+int deleteCount = 1_100;
+for (int row = 0; row < deleteCount; row++) {
+var slice = new RowSlice(RowSlice.ALL.start(), Arrays.copyOf(createLongKey(row), 62_000));
+large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), 2 + row));
+}
+large.write(TestMutations.createMutation(KEY, createLongKey(deleteCount), 1, writer -> writer.writeCell(TestMutations.COLUMN_ID, null, 1, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
+
+for (boolean isReversed : List.of(false, true)) {
+var command = new ReadCommand(KEY, List.of(RowSlice.ALL), isReversed, Integer.MAX_VALUE, 0);
+assertThat(readRows(large, command)).containsExactly(deleteCount);
+assertThat(readDeletionTimes(large, command, deleteCount)).containsOnly(1 + deleteCount);
+}
+}
+
+/** Returns, for each {@link #createLongKey} below rowCount, the deletion that the result which covers it shows. */
+private static long[] readDeletionTimes(EngineFixture source, ReadCommand command, int rowCount) {
+var times = new long[rowCount];
+readParts(source, command, (covered, result) -> {
+var tombstones = new PartitionTombstones();
+for (RowCursor row = new RowCursor().reset(result.rows()); row.next() && !row.isRegular(); ) {
+tombstones.visitRow(row);
+}
+for (int index = 0; index < rowCount; index++) {
+RowCursor row = new RowCursor().reset(TestMutations.createDelete(KEY, createLongKey(index), 1).rows());
+if (row.next() && row.compareKey(covered.start()) >= 0 && row.compareKey(covered.end()) < 0) {
+times[index] = tombstones.visitRow(row);
+}
+}
+});
+return times;
+}
+
+/** Follows the boundaries of a command with one slice, and passes each result with the slice that it covers. */
+private static void readParts(EngineFixture source, ReadCommand command, BiConsumer<RowSlice, ReadResult> action) {
+for (ReadCommand part = command; ; ) {
+ReadResult result = source.await(source.startRead(part));
+assertThat(result.oversizeBytes()).isZero();
+byte[] boundary = result.boundary();
+action.accept((boundary == null ? part : part.stopAt(boundary, 1)).slices().getFirst(), result);
+if (boundary == null) {
+return;
+}
+part = part.resumeAt(boundary, Integer.MAX_VALUE);
+}
+}
+
+private static byte[] createLongKey(int row) {
         return Arrays.copyOf(
                 RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()), 2_000);
     }
@@ -112,17 +167,10 @@ class ManyRangeTombstonesTest {
     /** Follows the boundaries, and returns the rows of {@link #createLongKey} in ascending order. */
     private static List<Integer> readRows(EngineFixture source, ReadCommand command) {
         var rows = new ArrayList<Integer>();
-        for (ReadCommand part = command; ; ) {
-            ReadResult result = source.await(source.startRead(part));
-            assertThat(result.oversizeBytes()).isZero();
+readParts(source, command, (_, result) -> {
             for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
-                rows.add(Bytes.getInt(row.copyKey(), 1));
-            }
-            if (result.boundary() == null) {
-                return rows.stream().sorted().toList();
-            }
-            part = part.resumeAt(result.boundary(), Integer.MAX_VALUE);
-        }
+                if (row.isRegular()) { rows.add(Bytes.getInt(row.copyKey(), 1)); } } });
+return rows.stream().sorted().toList();
     }
 
     private void write(Mutation mutation, Random random) {

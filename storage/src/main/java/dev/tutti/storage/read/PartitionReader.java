@@ -205,13 +205,13 @@ final class PartitionReader {
             RowCursor row = rows.getRow();
             // A summary holds no fragments.
             headerBytes += row.isFragment() ? DeletionSummary.MAX_HEADER_BYTES + 1 : row.rowLength();
-            if (!builder.addHeaderRow(row)) {
-                return row.keyKind() == RowKeys.RANGE_TOMBSTONE ? ReadResult.TOO_LARGE : builder.finish();
-            }
-            if (builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
+            boolean isWithinLimit = builder.addHeaderRow(row);
+ if (!isWithinLimit && row.keyKind() != RowKeys.RANGE_TOMBSTONE) {
+ return builder.finish(); }
+ if (!isWithinLimit || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
                 // This releases them.
                 builder.begin(command);
-                return summary == null ? readWithoutKeepingOmittedRanges(command) : ReadResult.TOO_LARGE;
+                return readWithoutKeepingOmittedRanges(command);
             }
             if (DeletionSummary.isOmittedRangeTombstone(row, atom, command)) {
                 omittedRangeCount++;
@@ -235,20 +235,23 @@ final class PartitionReader {
     /** Reads the first rows of a partition whose range tombstones do not fit the memory, by passing its header twice. */
     private ReadResult readWithoutKeepingOmittedRanges(ReadCommand command) {
         var keys = new ArrayList<byte[]>();
-        byte[] boundary = collectRowKeys(command, keys);
-        ReadCommand part = boundary == null ? command : command.stopAt(boundary, command.liveRowLimit());
+        var window = new TombstoneWindow(command, collectRowKeys(command, keys));
         var deletions = new RowDeletions(command.isReversed() ? keys.reversed() : keys);
         for (beginHeader(null); nextRow(); ) {
             if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
                 deletions.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
-            }
-        }
-        builder.begin(part, deletions.build(), rows);
+} else if (isRangeTombstoneInSlices(rows.getRow(), command)) {
+window.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
+}
+}
+byte[] boundary = window.getBoundary();
+ReadCommand part = boundary == null ? command : command.stopAt(boundary, command.liveRowLimit());
+builder.begin(part, deletions.build(), rows);
         for (beginHeader(null); nextRow(); ) {
             if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
                 builder.addOmittedRangeTombstone(rows.getRow());
-            } else if (!builder.addHeaderRow(rows.getRow())
-                    || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
+            } else if (!isSuperseded(rows.getRow(), window) && (!builder.addHeaderRow(rows.getRow())
+ || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes())) {
                 builder.begin(command);
                 return ReadResult.TOO_LARGE;
             }
@@ -265,7 +268,15 @@ final class PartitionReader {
                         0);
     }
 
-    /** Adds the keys of the command's first rows to keys, and returns the {@link ReadResult#boundary} behind them. */
+    private static boolean isRangeTombstoneInSlices(RowCursor row, ReadCommand command) {
+return row.keyKind() == RowKeys.RANGE_TOMBSTONE && command.slices().stream().anyMatch(slice -> RowKeys.overlapsRangeTombstone(row, slice));
+}
+
+private boolean isSuperseded(RowCursor row, TombstoneWindow window) {
+return row.keyKind() == RowKeys.RANGE_TOMBSTONE && atom.reset(row).next() && window.isSuperseded(RowKeys.decodeRangeTombstone(row), atom.timestamp());
+}
+
+/** Adds the keys of the command's first rows to keys, and returns the {@link ReadResult#boundary} behind them. */
     private byte @Nullable [] collectRowKeys(ReadCommand command, List<byte[]> keys) {
         long keyBytes = 0;
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
