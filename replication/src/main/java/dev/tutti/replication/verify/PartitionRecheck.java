@@ -27,7 +27,6 @@ final class PartitionRecheck {
 
     private static final int MAX_ANSWER_BYTES = 1 << 20;
     private static final int MAX_DIGEST_ATTEMPT_COUNT = 6;
-    private static final long DIGEST_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final ShardContext shard;
     private final List<Endpoint> replicas;
@@ -95,10 +94,10 @@ final class PartitionRecheck {
                 key.token(),
                 command.nowSeconds(),
                 cutoff.maxStamp(),
-                command.hiddenColumnIds());
+                command.hiddenColumnIds(),
+                shard.loop().getRandom().nextLong());
         return Futures.collect(replicas.stream()
-                        .map(replica -> shard.rpc()
-                                .call(replica, VerifyProtocol.DIGEST, request, DIGEST_TIMEOUT_NANOS)
+                        .map(replica -> DigestPolling.fetchPage(shard.loop(), shard.rpc(), replica, request)
                                 .thenApply(PartitionRecheck::sumHashes))
                         .toList())
                 .thenCompose(hashes -> {

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares one table across the replicas that share a set of ranges, a page of partitions at a time. */
 final class ReplicaComparison {
-    private static final long PAGE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
     private static final int MAX_CONCURRENT_RECHECK_COUNT = 32;
 
     private final ShardContext shard;
@@ -81,9 +80,10 @@ final class ReplicaComparison {
                 Long.MAX_VALUE,
                 getNowSeconds(),
                 cutoff.maxStamp(),
-                table.droppedColumnIds());
+                table.droppedColumnIds(),
+                shard.loop().getRandom().nextLong());
         return Futures.collect(replicas.stream()
-                        .map(replica -> shard.rpc().call(replica, VerifyProtocol.DIGEST, request, PAGE_TIMEOUT_NANOS))
+                        .map(replica -> DigestPolling.fetchPage(shard.loop(), shard.rpc(), replica, request))
                         .toList())
                 .thenCompose(pages -> shard.scheduler().runBlocking(JobKind.AUDIT, () -> comparePages(pages)))
                 .thenAccept(pageRowCount -> report = report.combine(VerifyReport.ofRows(pageRowCount)));

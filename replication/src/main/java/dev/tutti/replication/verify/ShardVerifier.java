@@ -35,12 +35,12 @@ public final class ShardVerifier {
 
     public void start() {
         shard.rpc().register(VerifyProtocol.POLL, this::pollJob);
-        shard.rpc()
-                .register(
-                        VerifyProtocol.DIGEST,
-                        (_, request) -> DigestScan.computePage(shard, request)
-                                .thenApply(page -> requireMembership(
-                                        page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
+        var digests = new DigestPolling(
+                shard.loop(),
+                request -> DigestScan.computePage(shard, request)
+                        .thenApply(page -> requireMembership(
+                                page, request.tableId(), BitSet.valueOf(request.rangeWords()).stream())));
+        shard.rpc().register(VerifyProtocol.DIGEST, (_, request) -> digests.answerRequest(request));
         shard.rpc().register(VerifyProtocol.READ, (_, command) -> readLocally(command));
     }
 

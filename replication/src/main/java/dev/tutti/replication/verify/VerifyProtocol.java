@@ -1,5 +1,6 @@
 package dev.tutti.replication.verify;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -16,7 +17,10 @@ final class VerifyProtocol {
     /** @param report null while the job is running */
     record JobState(@Nullable VerifyReport report) {}
 
-    /** @param rangeWords the words of a bit set of ranges */
+    /**
+     * @param rangeWords the words of a bit set of ranges
+     * @param scanId the same in each repetition of this request; null if the caller accepts no pending page
+     */
     record DigestRequest(
             int tableId,
             long[] rangeWords,
@@ -24,7 +28,8 @@ final class VerifyProtocol {
             long lastToken,
             long nowSeconds,
             long maxStamp,
-            List<Integer> hiddenColumnIds) {}
+            List<Integer> hiddenColumnIds,
+            @Nullable Long scanId) {}
 
     /** A hash of a partition's live atoms up to {@link DigestRequest#maxStamp}, and the number of all its live rows. */
     record PartitionDigest(PartitionKey key, long hash, long rowCount) {}
@@ -32,10 +37,13 @@ final class VerifyProtocol {
     /**
      * @param encodedDigests encoded and decoded by background threads, since thousands take milliseconds
      * @param lastKey the partition at which the page ends, or null if the scan is complete
+     * @param isPending whether the scan is still running; see {@link DigestPolling}
      */
-    record DigestPage(byte[] encodedDigests, @Nullable PartitionKey lastKey) {
+    record DigestPage(byte[] encodedDigests, @Nullable PartitionKey lastKey, boolean isPending) {
+        static final DigestPage PENDING = new DigestPage(Bytes.EMPTY, null, true);
+
         static DigestPage encode(List<PartitionDigest> digests, @Nullable PartitionKey lastKey) {
-            return new DigestPage(Cbor.encode(digests), lastKey);
+            return new DigestPage(Cbor.encode(digests), lastKey, false);
         }
 
         List<PartitionDigest> decodeDigests() {
