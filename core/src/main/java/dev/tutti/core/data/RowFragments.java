@@ -28,7 +28,7 @@ public final class RowFragments {
     }
 
     /** Returns a size that is at most the current atom's, and does not depend on its neighbours. */
-    static int measureAtom(AtomCursor atom) {
+    public static int measureAtom(AtomCursor atom) {
         return MIN_ATOM_HEADER_BYTES + Math.max(0, atom.pathLength()) + atom.valueLength();
     }
 

@@ -111,7 +111,7 @@ final class Page {
                 ? new PageSummary.RowPosition(
                         scanner.getPartitionKey(),
                         scanner.getRow().copyKey(),
-                        scanner.getRow().copyFirstCell(),
+                        scanner.copyFirstCell(),
                         !scanner.isFirstRow())
                 : null;
     }

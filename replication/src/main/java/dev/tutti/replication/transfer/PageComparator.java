@@ -92,6 +92,6 @@ final class PageComparator {
         return order < 0
                 || (order == 0
                         && end.isInsidePartition()
-                        && scanner.getRow().comparePosition(end.rowKey(), end.firstCell()) < 0);
+                        && scanner.comparePosition(end.rowKey(), end.firstCell()) < 0);
     }
 }

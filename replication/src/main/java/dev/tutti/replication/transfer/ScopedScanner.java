@@ -37,6 +37,7 @@ final class ScopedScanner implements AutoCloseable {
     private final MergedRows rows;
     private final long maxSkippedBytes;
     private long skippedBytes;
+    private long measuredReadBytes;
     private boolean isPaused;
     private boolean isInPartition;
     private boolean isFirstRow;
@@ -53,7 +54,7 @@ final class ScopedScanner implements AutoCloseable {
         this.scope = scope;
         this.scanner = scanner;
         rangeCount = context.rangeCount();
-        rows = new MergedRows(Math.ceilDiv(context.settings().pageBytes(), FRAGMENTS_PER_PAGE));
+        rows = new MergedRows(Math.ceilDiv(context.settings().pageBytes(), FRAGMENTS_PER_PAGE)).enablePauses();
         lowestMinStamp = scope.getLowestMinStamp();
         maxSkippedBytes = (long) SKIPPED_PAGES_PER_PAUSE * context.settings().pageBytes();
         scanner.includeSkippedRows();
@@ -78,7 +79,9 @@ final class ScopedScanner implements AutoCloseable {
     boolean nextRowOrPause() throws StorageException {
         if (isPaused) {
             isPaused = false;
-            beginRows();
+            if (!rows.isPaused()) {
+                beginRows();
+            }
         } else {
             isFirstRow = false;
         }
@@ -86,10 +89,10 @@ final class ScopedScanner implements AutoCloseable {
             if (!isInPartition) {
                 enterNextPartition();
             } else if (nextRow()) {
+                isPaused = rows.isPaused();
                 return true;
             } else if (selectedRows.isPauseDue) {
                 isPaused = true;
-                skippedBytes = 0;
                 return true;
             } else {
                 isInPartition = false;
@@ -98,7 +101,7 @@ final class ScopedScanner implements AutoCloseable {
         return false;
     }
 
-    /** Returns whether the current row is outside the scope. Only its position may then be used. */
+    /** Returns whether the current row is outside the scope. Only its key and {@link #copyFirstCell} may then be used. */
     boolean isPaused() {
         return isPaused;
     }
@@ -124,6 +127,20 @@ final class ScopedScanner implements AutoCloseable {
 
     RowCursor getRow() {
         return isPaused ? scanner.getRow() : rows.getRow();
+    }
+
+    /** Returns the position within the current row. That of a pause separates the returned fragments from the remaining ones. */
+    byte[] copyFirstCell() {
+        if (!isPaused) {
+            return rows.getRow().copyFirstCell();
+        }
+        return rows.isPaused() ? rows.getPendingCell() : Bytes.EMPTY;
+    }
+
+    /** Compares the current row's key, and then {@link #copyFirstCell}. */
+    int comparePosition(byte[] rowKey, byte[] cell) {
+        int order = getRow().compareKey(rowKey);
+        return order != 0 ? order : Arrays.compareUnsigned(copyFirstCell(), cell);
     }
 
     /** Returns whether the current row is the first selected one of its partition. */
@@ -157,16 +174,18 @@ final class ScopedScanner implements AutoCloseable {
         minStamp = scope.minStamps()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
     }
 
-    /** The selected atoms of the scanner's partition, up to the next pause. */
+    /** The selected atoms of the scanner's partition, up to the next pause between rows. */
     private final class SelectedRows implements RowIterator {
         private RowCursor row = new RowCursor();
         private boolean isPauseDue;
+        private boolean isPausedWithinRow;
 
-        /** The key of the last selected fragment. A pause within that row would change its fragments. */
+        /** The key of the last selected fragment. Ending within that row would change its fragments. */
         private byte @Nullable [] fragmentedRowKey;
 
         @Override
         public boolean nextRow() {
+            isPausedWithinRow = false;
             try {
                 while (scanner.nextRow()) {
                     RowCursor storedRow = scanner.getRow();
@@ -174,11 +193,13 @@ final class ScopedScanner implements AutoCloseable {
                         fragmentedRowKey = storedRow.isFragment() ? storedRow.copyKey() : null;
                         return true;
                     }
-                    skippedBytes += storedRow.rowLength();
-                    if (skippedBytes >= (isFirstRow ? 1 : 2) * maxSkippedBytes
-                            && (fragmentedRowKey == null || storedRow.compareKey(fragmentedRowKey) != 0)) {
-                        isPauseDue = true;
-                        return false;
+                    skippedBytes += measureSkippedRow(storedRow);
+                    if (skippedBytes >= (isFirstRow ? 1 : 2) * maxSkippedBytes) {
+                        skippedBytes = 0;
+                        row = storedRow;
+                        isPausedWithinRow = fragmentedRowKey != null && storedRow.compareKey(fragmentedRowKey) == 0;
+                        isPauseDue = !isPausedWithinRow;
+                        return isPausedWithinRow;
                     }
                 }
                 return false;
@@ -192,6 +213,11 @@ final class ScopedScanner implements AutoCloseable {
             return row;
         }
 
+        @Override
+        public boolean isPaused() {
+            return isPausedWithinRow;
+        }
+
         private boolean selectAtoms(RowCursor storedRow) {
             RowCursor selected = minStamp == lowestMinStamp && scope.garbage() == null
                     ? storedRow
@@ -199,6 +225,15 @@ final class ScopedScanner implements AutoCloseable {
             row = selected == null ? row : selected;
             return selected != null;
         }
+    }
+
+    /** A fragment may come without its large value, whose block was read all the same. */
+    private long measureSkippedRow(RowCursor row) {
+        long previousReadBytes = measuredReadBytes;
+        if (row.isFragment()) {
+            measuredReadBytes = scanner.getReadBytes();
+        }
+        return Math.max(row.rowLength(), measuredReadBytes - previousReadBytes);
     }
 
     private boolean isSelected(AtomCursor atom) {

@@ -70,6 +70,18 @@ final class FragmentMerger implements FragmentSource {
     private boolean hasAppendedAtom;
     private int minColumnId;
     private long deletionTimestamp;
+    private boolean mayPause;
+
+    /** The size of the row's shadowed and superseded atoms that no pause has accounted for. */
+    private long droppedBytes;
+
+    /** Set during a pause: a source's entry, whose size stands for the dropped atoms. */
+    private @Nullable RowCursor pausedEntry;
+
+    /** The input whose source has paused. */
+    private @Nullable Input pausedInput;
+
+    private byte[] pendingCell = Bytes.EMPTY;
 
     /**
      * @param boundaries if null, a fragment of the result ends where one of a source does, which is cheaper
@@ -78,6 +90,20 @@ final class FragmentMerger implements FragmentSource {
     FragmentMerger(@Nullable RowFragments boundaries, IntConsumer fragmentListener) {
         this.boundaries = boundaries;
         this.fragmentListener = fragmentListener;
+    }
+
+    /** See {@link MergedRows#enablePauses}. */
+    void enablePauses() {
+        mayPause = true;
+    }
+
+    boolean isPaused() {
+        return pausedEntry != null;
+    }
+
+    /** See {@link MergedRows#getPendingCell}. */
+    byte[] getPendingCell() {
+        return pendingCell;
     }
 
     /** Starts to merge the first sourceCount sources, which are on the first entries of rows with equal keys. */
@@ -99,6 +125,10 @@ final class FragmentMerger implements FragmentSource {
             output.clear();
             fragment.reset(Bytes.EMPTY);
         }
+        droppedBytes = 0;
+        pausedEntry = null;
+        pausedInput = null;
+        pendingCell = Bytes.EMPTY;
         run.clear();
         inputs.clear();
         activeInputs.clear();
@@ -116,6 +146,27 @@ final class FragmentMerger implements FragmentSource {
         }
         minColumnId = newMinColumnId;
         deletionTimestamp = newDeletionTimestamp;
+        if (isPaused()) {
+            endPause();
+        } else {
+            beginFragment();
+        }
+        while (!activeInputs.isEmpty() && !isAtSourceBoundary && !isPaused() && mergeCell()) {}
+        if (isPaused()) {
+            return pausedEntry;
+        }
+        run.flush(writer);
+        if (!isFirstFragment || !activeInputs.isEmpty()) {
+            writer.markFragment();
+        }
+        isFirstFragment = false;
+        return writer.endRow()
+                        && fragment.reset(output.array(), 0, output.length()).next()
+                ? fragment
+                : null;
+    }
+
+    private void beginFragment() {
         output.clear();
         if (isFirstFragment) {
             writer.beginRow(key);
@@ -127,16 +178,15 @@ final class FragmentMerger implements FragmentSource {
         }
         isAtSourceBoundary = false;
         hasAppendedAtom = false;
-        while (!activeInputs.isEmpty() && !isAtSourceBoundary && mergeCell()) {}
-        run.flush(writer);
-        if (!isFirstFragment || !activeInputs.isEmpty()) {
-            writer.markFragment();
+    }
+
+    private void endPause() {
+        Input input = pausedInput;
+        pausedEntry = null;
+        pausedInput = null;
+        if (input != null) {
+            takeNextEntry(input);
         }
-        isFirstFragment = false;
-        return writer.endRow()
-                        && fragment.reset(output.array(), 0, output.length()).next()
-                ? fragment
-                : null;
     }
 
     /** Appends or drops the least cell. Returns false instead if it starts the next fragment. */
@@ -161,12 +211,16 @@ final class FragmentMerger implements FragmentSource {
                 return true;
             }
             if (!tryAppendAtom(winner.loadAtom())) {
+                pendingCell = atom.copyCell();
                 return false;
             }
+        } else {
+            droppedBytes += RowFragments.measureAtom(atom);
         }
         for (int index = activeInputs.size() - 1; mayHaveLoser && index >= 0; index--) {
             Input input = activeInputs.get(index);
             if (input != winner && input.atom.compareCell(atom) == 0) {
+                droppedBytes += RowFragments.measureAtom(input.atom);
                 advance(input, input.atom.next());
             }
         }
@@ -208,12 +262,24 @@ final class FragmentMerger implements FragmentSource {
             input.skippedColumnId = neededColumnId;
             source.skipColumns(neededColumnId);
         }
+        takeNextEntry(input);
+    }
+
+    private void takeNextEntry(Input input) {
+        RowIterator source = input.source;
         input.isExhausted = !source.nextRow();
         if (input.isExhausted || source.getRow().compareKey(key) != 0) {
             activeInputs.remove(input);
+        } else if (source.isPaused()) {
+            pausedInput = input;
+            pausedEntry = source.getRow();
         } else {
             fragmentListener.accept(source.getRow().rowLength());
             input.beginEntry();
+            if (mayPause && droppedBytes >= source.getRow().rowLength() && !isPaused()) {
+                pausedEntry = source.getRow();
+                droppedBytes -= pausedEntry.rowLength();
+            }
         }
     }
 

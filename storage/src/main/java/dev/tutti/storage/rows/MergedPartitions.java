@@ -35,7 +35,7 @@ public final class MergedPartitions implements RowIterator {
 
     /** @param minFragmentBytes see {@link dev.tutti.core.data.RowFragments} */
     public MergedPartitions(List<? extends PartitionIterator> sources, int minFragmentBytes) {
-        this(sources, new MergedRows(minFragmentBytes), minFragmentBytes);
+        this(sources, new MergedRows(minFragmentBytes).enablePauses(), minFragmentBytes);
     }
 
     public MergedPartitions(List<? extends PartitionIterator> sources, MergedRows rows, int minFragmentBytes) {
@@ -85,6 +85,11 @@ public final class MergedPartitions implements RowIterator {
     public boolean nextRowIncludingShadowed() {
         if (!rows.nextRow()) {
             return false;
+        }
+        if (rows.isPaused()) {
+            isRowShadowed = true;
+            row = rows.getRow();
+            return true;
         }
         deletionTimestamp = visitRow(rows.getRow());
         RowCursor unshadowed = deletionTimestamp == Atoms.NO_DELETION

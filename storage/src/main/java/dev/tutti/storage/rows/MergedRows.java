@@ -52,6 +52,25 @@ public final class MergedRows implements RowIterator, FragmentSource {
         fragmentMerger = new FragmentMerger(null, fragmentListener);
     }
 
+    /**
+     * Lets a move end with {@link #isPaused} if it drops many atoms of one row, or if a source pauses. Only the key and the size of
+     * the current row may then be used. The fragments stay the same.
+     */
+    public MergedRows enablePauses() {
+        fragmentMerger.enablePauses();
+        return this;
+    }
+
+    @Override
+    public boolean isPaused() {
+        return fragmentMerger.isPaused();
+    }
+
+    /** Returns, during a pause, the first cell of the row's next fragment, or no bytes if that is its first. */
+    public byte[] getPendingCell() {
+        return fragmentMerger.getPendingCell();
+    }
+
     /** Starts a merge; add all sources before the first row. */
     public void begin(boolean isReversed) {
         direction = isReversed ? -1 : 1;

@@ -14,6 +14,11 @@ public interface RowIterator {
     /** Lets the next move pass the fragments that have only lower columns of the current row, which is a fragment. */
     default void skipColumns(int minColumnId) {}
 
+    /** Returns whether the last move ended within a large row without a fragment of it, to bound its work. */
+    default boolean isPaused() {
+        return false;
+    }
+
     /** Returns what the current row lacks. */
     default @Nullable DetachedValue getDetachedValue() {
         return null;
