@@ -6,7 +6,7 @@ import dev.tutti.core.data.RowCursor;
 /**
  * Iterates over merged partitions in key order, in constant memory. Each partition is seen as of one moment. Tombstones
  * and expired cells are returned; the atoms that they shadow are not. The next methods block, so call them off the
- * loop, from one thread at a time. An open scanner retains memtables and disk space.
+ * loop, from one thread at a time. An open scanner retains disk space.
  */
 public interface PartitionScanner extends AutoCloseable {
     /** Moves to the next partition that has a selected atom, skipping the rest of the current one. */

@@ -1,7 +1,5 @@
 package dev.tutti.storage;
 
-import java.util.function.BiConsumer;
-import dev.tutti.core.data.PartitionTombstones;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
@@ -10,10 +8,10 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.PartitionTombstones;
 import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
-import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
@@ -21,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,10 +98,13 @@ class ManyRangeTombstonesTest {
         assertThat(readRows(large, readOne)).containsExactly(0);
         // Tombstones that a replica may lack are part of the result.
         assertThat(readRows(large, readAll)).isEqualTo(expectedRows);
-assertThat(readRows(large, reversed)).isEqualTo(expectedRows);
-for (ReadCommand command : List.of(readAll, reversed)) {
-assertThat(readDeletionTimes(large, command, 9_000)).isEqualTo(IntStream.range(0, 9_000).mapToLong(row -> row >= 99 && row < 8_700 ? 4 : 2).toArray());
-}
+
+        for (ReadCommand command : List.of(readAll, reversed)) {
+            assertThat(readDeletionTimes(large, command, 9_000))
+                    .isEqualTo(IntStream.range(0, 9_000)
+                            .mapToLong(row -> row >= 99 && row < 8_700 ? 4 : 2)
+                            .toArray());
+        }
         ReadResult listing = large.await(large.startListing(listAll, new ListingScope(EngineFixture.ALL_RANGES, 1)));
         assertThat(RangeListing.decode(KEY.tableId(), listing))
                 .singleElement()
@@ -110,56 +112,66 @@ assertThat(readDeletionTimes(large, command, 9_000)).isEqualTo(IntStream.range(0
     }
 
     /** Each delete of a queue covers all earlier ones. Together they exceed the largest result. */
-@Test
-void readsRowsUnderNestedRangeTombstonesThatReplicasMayLack() {
-var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
-int deleteCount = 1_100;
-for (int row = 0; row < deleteCount; row++) {
-var slice = new RowSlice(RowSlice.ALL.start(), Arrays.copyOf(createLongKey(row), 62_000));
-large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), 2 + row));
-}
-large.write(TestMutations.createMutation(KEY, createLongKey(deleteCount), 1, writer -> writer.writeCell(TestMutations.COLUMN_ID, null, 1, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
+    @Test
+    void readsRowsUnderNestedRangeTombstonesThatReplicasMayLack() {
+        var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+        int deleteCount = 1_100;
+        for (int row = 0; row < deleteCount; row++) {
+            var slice = new RowSlice(RowSlice.ALL.start(), Arrays.copyOf(createLongKey(row), 62_000));
+            large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), 2 + row));
+        }
+        large.write(TestMutations.createMutation(
+                KEY,
+                createLongKey(deleteCount),
+                1,
+                writer -> writer.writeCell(TestMutations.COLUMN_ID, null, 1, Atoms.NO_EXPIRY, Bytes.EMPTY, 0, 0)));
 
-for (boolean isReversed : List.of(false, true)) {
-var command = new ReadCommand(KEY, List.of(RowSlice.ALL), isReversed, Integer.MAX_VALUE, 0);
-assertThat(readRows(large, command)).containsExactly(deleteCount);
-assertThat(readDeletionTimes(large, command, deleteCount)).containsOnly(1 + deleteCount);
-}
-}
+        for (boolean isReversed : List.of(false, true)) {
+            var command = new ReadCommand(KEY, List.of(RowSlice.ALL), isReversed, Integer.MAX_VALUE, 0);
+            assertThat(readRows(large, command)).containsExactly(deleteCount);
+            assertThat(readDeletionTimes(large, command, deleteCount)).containsOnly(1 + deleteCount);
+        }
+    }
 
-/** Returns, for each {@link #createLongKey} below rowCount, the deletion that the result which covers it shows. */
-private static long[] readDeletionTimes(EngineFixture source, ReadCommand command, int rowCount) {
-var times = new long[rowCount];
-readParts(source, command, (covered, result) -> {
-var tombstones = new PartitionTombstones();
-for (RowCursor row = new RowCursor().reset(result.rows()); row.next() && !row.isRegular(); ) {
-tombstones.visitRow(row);
-}
-for (int index = 0; index < rowCount; index++) {
-RowCursor row = new RowCursor().reset(TestMutations.createDelete(KEY, createLongKey(index), 1).rows());
-if (row.next() && row.compareKey(covered.start()) >= 0 && row.compareKey(covered.end()) < 0) {
-times[index] = tombstones.visitRow(row);
-}
-}
-});
-return times;
-}
+    /** Returns, for each {@link #createLongKey} below rowCount, the deletion that the result which covers it shows. */
+    private static long[] readDeletionTimes(EngineFixture source, ReadCommand command, int rowCount) {
+        var times = new long[rowCount];
+        readParts(source, command, (covered, result) -> {
+            var tombstones = new PartitionTombstones();
+            for (RowCursor row = new RowCursor().reset(result.rows()); row.next() && !row.isRegular(); ) {
+                tombstones.visitRow(row);
+            }
+            for (int index = 0; index < rowCount; index++) {
+                RowCursor row = new RowCursor()
+                        .reset(TestMutations.createDelete(KEY, createLongKey(index), 1)
+                                .rows());
+                if (row.next() && row.compareKey(covered.start()) >= 0 && row.compareKey(covered.end()) < 0) {
+                    times[index] = tombstones.visitRow(row);
+                }
+            }
+        });
+        return times;
+    }
 
-/** Follows the boundaries of a command with one slice, and passes each result with the slice that it covers. */
-private static void readParts(EngineFixture source, ReadCommand command, BiConsumer<RowSlice, ReadResult> action) {
-for (ReadCommand part = command; ; ) {
-ReadResult result = source.await(source.startRead(part));
-assertThat(result.oversizeBytes()).isZero();
-byte[] boundary = result.boundary();
-action.accept((boundary == null ? part : part.stopAt(boundary, 1)).slices().getFirst(), result);
-if (boundary == null) {
-return;
-}
-part = part.resumeAt(boundary, Integer.MAX_VALUE);
-}
-}
+    /** Follows the boundaries of a command with one slice, and passes each result with the slice that it covers. */
+    private static void readParts(EngineFixture source, ReadCommand command, BiConsumer<RowSlice, ReadResult> action) {
+        for (ReadCommand part = command; ; ) {
+            ReadResult result = source.await(source.startRead(part));
+            assertThat(result.oversizeBytes()).isZero();
+            byte[] boundary = result.boundary();
+            action.accept(
+                    (boundary == null ? part : part.stopAt(boundary, 1))
+                            .slices()
+                            .getFirst(),
+                    result);
+            if (boundary == null) {
+                return;
+            }
+            part = part.resumeAt(boundary, Integer.MAX_VALUE);
+        }
+    }
 
-private static byte[] createLongKey(int row) {
+    private static byte[] createLongKey(int row) {
         return Arrays.copyOf(
                 RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()), 2_000);
     }
@@ -167,10 +179,14 @@ private static byte[] createLongKey(int row) {
     /** Follows the boundaries, and returns the rows of {@link #createLongKey} in ascending order. */
     private static List<Integer> readRows(EngineFixture source, ReadCommand command) {
         var rows = new ArrayList<Integer>();
-readParts(source, command, (_, result) -> {
+        readParts(source, command, (_, result) -> {
             for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
-                if (row.isRegular()) { rows.add(Bytes.getInt(row.copyKey(), 1)); } } });
-return rows.stream().sorted().toList();
+                if (row.isRegular()) {
+                    rows.add(Bytes.getInt(row.copyKey(), 1));
+                }
+            }
+        });
+        return rows.stream().sorted().toList();
     }
 
     private void write(Mutation mutation, Random random) {

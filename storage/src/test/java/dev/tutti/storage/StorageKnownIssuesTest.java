@@ -1,6 +1,5 @@
 package dev.tutti.storage;
 
-import static dev.tutti.storage.EngineFixture.ALL_RANGES;
 import static dev.tutti.storage.EngineFixture.RANGE_COUNT;
 import static dev.tutti.storage.TestMutations.COLLECTION_COLUMN_ID;
 import static dev.tutti.storage.TestMutations.createDelete;
@@ -32,20 +31,6 @@ class StorageKnownIssuesTest {
             RANGE_COUNT, 16 << 20, 4096, 64 << 10, 4096, 4 << 20, 64 << 20, 8 << 20, 0, 0, 1_000_000_000);
 
     private final SplittableRandom random = new SplittableRandom(1);
-
-    @Test
-    @ExpectedFailure("estimated bytes")
-    void reservesMemtableThatScanRetains() {
-        var fixture = new EngineFixture(1, LARGE_SETTINGS);
-        IntStream.range(0, 64).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
-
-        try (PartitionScanner scanner =
-                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
-            fixture.await(fixture.engine.flush());
-
-            assertThat(scanner.estimateMemoryBytes()).as("estimated bytes").isGreaterThan(4 << 20);
-        }
-    }
 
     @Test
     @ExpectedFailure("size of the refused result")
@@ -91,27 +76,6 @@ class StorageKnownIssuesTest {
         assertThat(fixture.engine.write(delete, WriteCallback.completing(new CompletableFuture<>())))
                 .as("admission of the delete")
                 .isEqualTo(WriteAdmission.ACCEPTED);
-    }
-
-    @Test
-    @ExpectedFailure("bytes read by one move")
-    void boundsMoveOfScannerOverDeletedElements() throws StorageException {
-        var fixture = new EngineFixture(1, EngineFixture.createManualFlushSettings());
-        fixture.compactionGate = new CompletableFuture<>();
-        // The file's greatest timestamp is above that of the delete.
-        fixture.write(createInsert(KEY, 1, 30));
-        fixture.writeFile(IntStream.range(0, 1_000)
-                .mapToObj(index -> createElement(index, createValue()))
-                .toList());
-        fixture.write(createDelete(KEY, createRowKey(0), 20));
-
-        try (PartitionScanner scanner =
-                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
-            scanner.includeSkippedRows();
-            scanner.nextPartition();
-
-            assertThat(scanner.getReadBytes()).as("bytes read by one move").isLessThan(500_000);
-        }
     }
 
     private static Mutation createElement(int index, byte[] value) {

@@ -113,7 +113,8 @@ public final class LsmEngine implements StorageEngine {
         reads = new ReadService(tasks, catalog, damage, store, settings);
         scans = new ScanService(tasks, catalog, damage, settings);
         exports = new ExportService(catalog, damage, scans, settings);
-        writes = new WriteService(tasks, nodeLog, catalog, reads.getCache(), settings, recovered, this::getPlanner);
+        writes = new WriteService(
+                tasks, nodeLog, catalog, reads.getCache(), scans, settings, recovered, this::getPlanner);
         log = writes.getLog();
         ingests = new IngestService(
                 tasks, catalog, store, reads.getCache(), settings, this::awaitIngestTurn, this::onFilesAdded);

@@ -20,6 +20,7 @@ import dev.tutti.storage.log.NodeLog;
 import dev.tutti.storage.log.ShardLog;
 import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.read.PartitionCache;
+import dev.tutti.storage.read.ScanService;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.MergedPartitions;
 import dev.tutti.storage.task.StorageTasks;
@@ -59,6 +60,7 @@ final class WriteService implements ShardLog.Applier {
     private final Catalog catalog;
     private final FileStore store;
     private final PartitionCache cache;
+    private final ScanService scans;
     private final StorageSettings settings;
 
     private final Supplier<CompactionPlanner> planner;
@@ -82,6 +84,7 @@ final class WriteService implements ShardLog.Applier {
             NodeLog nodeLog,
             Catalog catalog,
             PartitionCache cache,
+            ScanService scans,
             StorageSettings settings,
             Recovery.Result recovered,
             Supplier<CompactionPlanner> planner) {
@@ -89,6 +92,7 @@ final class WriteService implements ShardLog.Applier {
         this.tasks = tasks;
         this.catalog = catalog;
         this.cache = cache;
+        this.scans = scans;
         this.settings = settings;
 
         store = recovered.store();
@@ -234,6 +238,7 @@ final class WriteService implements ShardLog.Applier {
                                 .withCheckpoint(checkpoint)),
                         () -> {
                             catalog.removeMemtable(flushed);
+                            scans.replaceMemtable(flushed, files);
                             cache.invalidate(changedRanges);
                             finishFlush(files, checkpoint);
                         }));

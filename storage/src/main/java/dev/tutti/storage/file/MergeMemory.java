@@ -43,7 +43,7 @@ public final class MergeMemory {
     }
 
     /** Estimates the heap of a merge and its consumer. Each reader holds a block as stored and as decompressed. */
-    static long estimateBytes(int minFragmentBytes, long summedBlockBytes, long maxEntryBytes) {
+    public static long estimateBytes(int minFragmentBytes, long summedBlockBytes, long maxEntryBytes) {
         return 2 * Math.min(summedBlockBytes, (long) FRAGMENT_COUNT * minFragmentBytes)
                 + COPIES_OF_LARGEST_ENTRY * maxEntryBytes;
     }

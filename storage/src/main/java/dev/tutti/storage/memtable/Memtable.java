@@ -8,7 +8,6 @@ import dev.tutti.core.data.Tokens;
 import dev.tutti.core.memory.Reusable;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.rows.KeySelection;
-import dev.tutti.storage.rows.PartitionIterator;
 import dev.tutti.storage.rows.RowChunks;
 import java.util.BitSet;
 import java.util.List;
@@ -171,7 +170,7 @@ public final class Memtable {
     }
 
     /** Lazily returns the partitions that may have a selected atom, with atoms of any stamp. */
-    public PartitionIterator scan(KeySelection selection) {
+    public MemtableScan scan(KeySelection selection) {
         return new MemtableScan(this, selection);
     }
 

@@ -17,10 +17,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates over a memtable in key order, sorting one table's partitions of one range at a time. */
-final class MemtableScan implements PartitionIterator {
+public final class MemtableScan implements PartitionIterator {
     private record Entry(PartitionKey key, MemtablePartition partition) {}
 
-    private final Memtable memtable;
+    private volatile @Nullable Memtable retainedMemtable;
     private final KeySelection selection;
     private final RowCursor row = new RowCursor();
 
@@ -34,8 +34,17 @@ final class MemtableScan implements PartitionIterator {
     private @Nullable RowChunks chunks;
 
     MemtableScan(Memtable memtable, KeySelection selection) {
-        this.memtable = memtable;
+        retainedMemtable = memtable;
         this.selection = selection;
+    }
+
+    public boolean isScanOf(Memtable memtable) {
+        return memtable.equals(retainedMemtable);
+    }
+
+    /** Ends the scan early, after the partitions that it has sorted. May be called during a move on another thread. */
+    public void releaseMemtable() {
+        retainedMemtable = null;
     }
 
     @Override
@@ -58,8 +67,14 @@ final class MemtableScan implements PartitionIterator {
     }
 
     private boolean sortNextRange() {
+        Memtable memtable = retainedMemtable;
+        if (memtable == null) {
+            return false;
+        }
         if (pendingRanges == null) {
-            pendingRanges = selection.includesAllStamps() ? findOccupiedRanges() : findRangesWithSelectedStamps();
+            pendingRanges = selection.includesAllStamps()
+                    ? findOccupiedRanges(memtable)
+                    : findRangesWithSelectedStamps(memtable);
         }
         if (pendingRanges.isEmpty()) {
             return false;
@@ -86,7 +101,7 @@ final class MemtableScan implements PartitionIterator {
         return true;
     }
 
-    private NavigableMap<Integer, BitSet> findOccupiedRanges() {
+    private NavigableMap<Integer, BitSet> findOccupiedRanges(Memtable memtable) {
         var rangesByTable = new TreeMap<Integer, BitSet>();
         memtable.forEachTable(selection, (tableId, ranges) -> {
             ranges.and(selection.getRanges());
@@ -97,7 +112,7 @@ final class MemtableScan implements PartitionIterator {
         return rangesByTable;
     }
 
-    private NavigableMap<Integer, BitSet> findRangesWithSelectedStamps() {
+    private NavigableMap<Integer, BitSet> findRangesWithSelectedStamps(Memtable memtable) {
         var rangesByTable = new TreeMap<Integer, BitSet>();
         selection.getRanges().stream().forEach(range -> {
             PartitionTable table = memtable.getTable(range);

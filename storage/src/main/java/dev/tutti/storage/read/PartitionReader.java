@@ -206,9 +206,10 @@ final class PartitionReader {
             // A summary holds no fragments.
             headerBytes += row.isFragment() ? DeletionSummary.MAX_HEADER_BYTES + 1 : row.rowLength();
             boolean isWithinLimit = builder.addHeaderRow(row);
- if (!isWithinLimit && row.keyKind() != RowKeys.RANGE_TOMBSTONE) {
- return builder.finish(); }
- if (!isWithinLimit || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
+            if (!isWithinLimit && row.keyKind() != RowKeys.RANGE_TOMBSTONE) {
+                return builder.finish();
+            }
+            if (!isWithinLimit || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes()) {
                 // This releases them.
                 builder.begin(command);
                 return readWithoutKeepingOmittedRanges(command);
@@ -240,18 +241,19 @@ final class PartitionReader {
         for (beginHeader(null); nextRow(); ) {
             if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
                 deletions.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
-} else if (isRangeTombstoneInSlices(rows.getRow(), command)) {
-window.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
-}
-}
-byte[] boundary = window.getBoundary();
-ReadCommand part = boundary == null ? command : command.stopAt(boundary, command.liveRowLimit());
-builder.begin(part, deletions.build(), rows);
+            } else if (isRangeTombstoneInSlices(rows.getRow(), command)) {
+                window.addTombstone(RowKeys.decodeRangeTombstone(rows.getRow()), atom.timestamp());
+            }
+        }
+        byte[] boundary = window.getBoundary();
+        ReadCommand part = boundary == null ? command : command.stopAt(boundary, command.liveRowLimit());
+        builder.begin(part, deletions.build(), rows);
         for (beginHeader(null); nextRow(); ) {
             if (DeletionSummary.isOmittedRangeTombstone(rows.getRow(), atom, command)) {
                 builder.addOmittedRangeTombstone(rows.getRow());
-            } else if (!isSuperseded(rows.getRow(), window) && (!builder.addHeaderRow(rows.getRow())
- || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes())) {
+            } else if (!isSuperseded(rows.getRow(), window)
+                    && (!builder.addHeaderRow(rows.getRow())
+                            || builder.getRangeTombstoneBytes() > limits.maxRangeTombstoneBytes())) {
                 builder.begin(command);
                 return ReadResult.TOO_LARGE;
             }
@@ -269,14 +271,17 @@ builder.begin(part, deletions.build(), rows);
     }
 
     private static boolean isRangeTombstoneInSlices(RowCursor row, ReadCommand command) {
-return row.keyKind() == RowKeys.RANGE_TOMBSTONE && command.slices().stream().anyMatch(slice -> RowKeys.overlapsRangeTombstone(row, slice));
-}
+        return row.keyKind() == RowKeys.RANGE_TOMBSTONE
+                && command.slices().stream().anyMatch(slice -> RowKeys.overlapsRangeTombstone(row, slice));
+    }
 
-private boolean isSuperseded(RowCursor row, TombstoneWindow window) {
-return row.keyKind() == RowKeys.RANGE_TOMBSTONE && atom.reset(row).next() && window.isSuperseded(RowKeys.decodeRangeTombstone(row), atom.timestamp());
-}
+    private boolean isSuperseded(RowCursor row, TombstoneWindow window) {
+        return row.keyKind() == RowKeys.RANGE_TOMBSTONE
+                && atom.reset(row).next()
+                && window.isSuperseded(RowKeys.decodeRangeTombstone(row), atom.timestamp());
+    }
 
-/** Adds the keys of the command's first rows to keys, and returns the {@link ReadResult#boundary} behind them. */
+    /** Adds the keys of the command's first rows to keys, and returns the {@link ReadResult#boundary} behind them. */
     private byte @Nullable [] collectRowKeys(ReadCommand command, List<byte[]> keys) {
         long keyBytes = 0;
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {

@@ -9,21 +9,27 @@ import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.SortedFile;
+import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.task.StorageTasks;
-import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Opens scanners. Confined to the loop. */
 public final class ScanService {
+    private record OpenScan(ViewScanner scanner, List<LiveFile> pinnedFiles) {}
+
     private final StorageTasks tasks;
     private final Catalog catalog;
     private final DamageTracker damage;
     private final StorageSettings settings;
-    private final Set<Set<Long>> scannedFileIds = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Map<Long, OpenScan> scansById = new HashMap<>();
+    private long nextScanId;
     private long blockCount;
 
     public ScanService(StorageTasks tasks, Catalog catalog, DamageTracker damage, StorageSettings settings) {
@@ -39,9 +45,8 @@ public final class ScanService {
         View view = catalog.getView();
         var selection = new KeySelection(request, settings.rangeCount());
         List<LiveFile> files = catalog.pin(view.files().select(selection));
-        Set<Long> fileIds = LiveFile.collectIds(files);
-        scannedFileIds.add(fileIds);
-        return new ViewScanner(
+        long scanId = nextScanId++;
+        var scanner = new ViewScanner(
                 view.memtables(),
                 new FileSet(files.stream()
                         .filter(source -> !skippedFiles.contains(source))
@@ -52,9 +57,26 @@ public final class ScanService {
                 damagedBlock -> loop.execute(() -> damage.reportBlock(damagedBlock)),
                 scannedBlockCount -> loop.execute(() -> {
                     blockCount += scannedBlockCount;
-                    scannedFileIds.remove(fileIds);
-                    catalog.unpin(files);
+                    catalog.unpin(
+                            Objects.requireNonNull(scansById.remove(scanId)).pinnedFiles());
                 }));
+        scansById.put(scanId, new OpenScan(scanner, new ArrayList<>(files)));
+        return scanner;
+    }
+
+    /** Lets the open scanners release a memtable whose flush has just been committed, unless a discard has deleted one of its files. */
+    public void replaceMemtable(Memtable memtable, List<SortedFile> files) {
+        if (scansById.isEmpty() || !files.stream().allMatch(file -> catalog.isLive(file.getId()))) {
+            return;
+        }
+        // A later discard must not apply: it would hide tombstones, but not their rows in a scanner's older files.
+        var wholeFiles = new FileSet(files.stream()
+                .map(file -> new LiveFile(
+                        file, file.getId(), List.of(file.getExtent()), file.getRanges(), List.of(), List.of()))
+                .toList());
+        for (OpenScan scan : scansById.values()) {
+            scan.pinnedFiles().addAll(catalog.pin(scan.scanner().replaceMemtable(memtable, wholeFiles)));
+        }
     }
 
     /** Opens a scanner of files that belong to no engine. The caller keeps them open. May be called on any thread. */
@@ -71,7 +93,9 @@ public final class ScanService {
 
     /** Returns the ids of the files that open scanners and exports keep on the disk. */
     public Set<Long> collectPinnedIds() {
-        return scannedFileIds.stream().flatMap(Set::stream).collect(Collectors.toSet());
+        return LiveFile.collectIds(scansById.values().stream()
+                .flatMap(scan -> scan.pinnedFiles().stream())
+                .toList());
     }
 
     /** Returns the number of data blocks that closed scanners have read. */

@@ -9,6 +9,8 @@ import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.LayerScan;
+import dev.tutti.storage.file.LiveFile;
+import dev.tutti.storage.file.MergeMemory;
 import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.MergedPartitions;
@@ -17,6 +19,7 @@ import dev.tutti.storage.rows.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -24,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link PartitionScanner} over a pinned view. */
 final class ViewScanner implements PartitionScanner {
-    /** The scanner retains its memtables after their flush, and each can exceed its limit by a large value. */
+    /** After a memtable's flush, the scanner holds a block of its files, as stored and as decompressed. That counts from this size on. */
     private static final int MIN_LARGE_VALUE_BYTES = 1 << 20;
 
     private final KeySelection selection;
+    private final int minFragmentBytes;
     private final List<LayerScan> fileScans;
+    private final List<ReplaceableMemtableScan> memtableScans;
     private final MergedPartitions partitions;
     private final long maxEntryBytes;
     private final long memoryBytes;
@@ -64,17 +69,40 @@ final class ViewScanner implements PartitionScanner {
         this.closeHandler = closeHandler;
         failure = refusal;
         hasSelectedStamp = atom -> selection.includesStamp(atom.stamp());
-        fileScans = files.openScans(selection, minFragmentBytes);
+        this.minFragmentBytes = minFragmentBytes;
+        fileScans = new CopyOnWriteArrayList<>(files.openScans(selection, minFragmentBytes));
         maxEntryBytes =
                 memtables.stream().mapToLong(Memtable::getMaxValueBytes).reduce(files.getMaxBlockBytes(), Math::max);
         memoryBytes = files.estimateMergeBytes(minFragmentBytes, maxEntryBytes)
                 + memtables.stream()
                         .filter(memtable -> memtable.getMaxValueBytes() >= MIN_LARGE_VALUE_BYTES)
-                        .mapToLong(Memtable::getMaxValueBytes)
+                        .mapToLong(memtable -> Math.max(
+                                memtable.getMaxValueBytes(),
+                                MergeMemory.estimateBytes(minFragmentBytes, memtable.getMaxValueBytes(), 0)))
                         .sum();
         var sources = new ArrayList<PartitionIterator>(fileScans);
-        memtables.forEach(memtable -> sources.add(memtable.scan(selection)));
+        memtableScans = memtables.stream()
+                .map(memtable -> new ReplaceableMemtableScan(memtable, selection, this::openFlushedLayer))
+                .toList();
+        sources.addAll(memtableScans);
         partitions = new MergedPartitions(sources, minFragmentBytes);
+    }
+
+    /** Continues in flushedFiles instead of memtable, and returns those that the caller must keep open. Call it on the loop. */
+    List<LiveFile> replaceMemtable(Memtable memtable, FileSet flushedFiles) {
+        var selectedFiles = new FileSet(flushedFiles.select(selection));
+        for (ReplaceableMemtableScan scan : memtableScans) {
+            if (scan.replaceMemtable(memtable, selectedFiles)) {
+                return selectedFiles.listAll();
+            }
+        }
+        return List.of();
+    }
+
+    private LayerScan openFlushedLayer(FileSet layer, KeySelection remainder) {
+        LayerScan scan = layer.openScans(remainder, minFragmentBytes).getFirst();
+        fileScans.add(scan);
+        return scan;
     }
 
     @Override

@@ -75,6 +75,11 @@ public final class KeySelection {
                 tableIds, commonRanges, rangeCount, minStampExclusive, afterKey, span.intersect(otherSpan));
     }
 
+    /** Returns the part of this selection above includedKey. */
+    public KeySelection selectAfter(PartitionKey includedKey) {
+        return new KeySelection(tableIds, ranges, rangeCount, minStampExclusive, includedKey, span);
+    }
+
     /** Returns whether the selection may include a partition of otherSpan. */
     public boolean overlaps(KeySpan otherSpan) {
         PartitionKey ceiling =

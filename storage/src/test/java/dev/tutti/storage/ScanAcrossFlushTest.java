@@ -1,0 +1,74 @@
+package dev.tutti.storage;
+
+import static dev.tutti.storage.EngineFixture.ALL_RANGES;
+import static dev.tutti.storage.TestMutations.createDelete;
+import static dev.tutti.storage.TestMutations.createInsert;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowKeys;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A scanner that outlasts the flush of its memtable. */
+class ScanAcrossFlushTest {
+    private static final int PARTITION_COUNT = 200;
+    private static final ScanRequest ALL_ATOMS = new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null);
+
+    private final EngineFixture fixture =
+            new EngineFixture(1, StorageSettings.createDefault(EngineFixture.RANGE_COUNT, 1 << 30));
+    private final List<PartitionKey> keys = IntStream.range(0, PARTITION_COUNT)
+            .mapToObj(TestMutations::createKey)
+            .toList();
+
+    @Test
+    void releasesFlushedMemtable() throws StorageException {
+        int valueBytes = 200_000;
+        keys.forEach(key -> fixture.write(createInsert(key, 0, 10, new byte[valueBytes])));
+        PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
+        scanner.nextPartition();
+        long initialHeapBytes = measureLiveHeapBytes();
+
+        fixture.await(fixture.engine.flush());
+
+        assertThat(initialHeapBytes - measureLiveHeapBytes())
+                .as("released bytes")
+                .isGreaterThan((long) PARTITION_COUNT * valueBytes / 2);
+        assertThat(EngineFixture.drainScanner(scanner)).hasSize(PARTITION_COUNT - 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 77, PARTITION_COUNT})
+    void returnsSameRowsAfterFlushCompactionAndDiscard(int passedCount) throws StorageException {
+        fixture.writeFile(
+                keys.stream().limit(100).map(key -> createInsert(key, 0, 10)).toList());
+        for (PartitionKey key : keys.subList(50, PARTITION_COUNT)) {
+            fixture.write(createDelete(key, RowKeys.getPartitionTombstoneKey(), 20));
+            fixture.write(createInsert(key, 1, 30));
+        }
+        SortedMap<PartitionKey, byte[]> expected = fixture.scanAll();
+        PartitionScanner scanner = fixture.engine.openScanner(ALL_ATOMS);
+        for (int count = 0; count < passedCount; count++) {
+            scanner.nextPartition();
+            expected.remove(scanner.getPartitionKey());
+        }
+
+        // This flushes, and hides the tombstones in the same manifest change.
+        fixture.await(fixture.engine.discard(null, ALL_RANGES, 20));
+        fixture.await(fixture.engine.compact());
+        fixture.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(EngineFixture.drainScanner(scanner)).containsExactlyEntriesOf(expected);
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}
