@@ -17,9 +17,9 @@ public enum MemoryPool {
     /** Short tasks on worker threads: reads of large blocks or many tombstones, read repairs, and compilations of long statements. */
     SCRATCH(15, 0),
     /** The pages that a background transfer sends. */
-    TRANSFER_SOURCE(8, 0),
+    TRANSFER_SOURCE(8, 8 << 20),
     /** The pages that a background transfer or a restore receives. */
-    TRANSFER_TARGET(7, 0),
+    TRANSFER_TARGET(7, 8 << 20),
     /** Compactions, and scans that wait for nothing but the disk. */
     BACKGROUND(10, 0);
 

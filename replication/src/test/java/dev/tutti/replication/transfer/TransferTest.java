@@ -23,6 +23,7 @@ import dev.tutti.core.simulation.SimulatedMachine;
 import dev.tutti.core.simulation.SimulatedProcess;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.StorageEngine;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageSettings;
@@ -47,6 +48,7 @@ class TransferTest {
     private static final int RANGE_COUNT = 2;
     private static final int TABLE_ID = 1;
     private static final int VALUE_BYTES = 100;
+    private static final byte[] COLLECTION_ROW_KEY = RowKeys.createRegularKey(new byte[0]);
     private static final TransferSettings SETTINGS =
             new TransferSettings(8 << 10, 4 << 10, 16 << 10, 64 << 10, 16 << 10, RANGE_COUNT, 2, Duration.ofSeconds(1));
     private static final TransferScope ALL_ATOMS = createScope(0, 0);
@@ -299,6 +301,39 @@ class TransferTest {
         assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(3);
     }
 
+    /** The live elements give the file a timestamp above the delete's, so its index cannot skip the dead ones. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 20})
+    void pausesWithinDeletedElementsWithoutChangingFragments(long minStamp) throws StorageException {
+        IntPredicate isLive = index -> index % 1_000 >= 990;
+        write(
+                sender,
+                IntStream.range(0, 3_500)
+                        .mapToObj(index -> createElement(index, isLive.test(index) ? 30 : 10))
+                        .toList());
+        simulation.await(sender.storage().flush());
+        write(sender, List.of(createDelete(0, COLLECTION_ROW_KEY, 20)));
+        TransferScope scope = createScope(minStamp, minStamp);
+
+        PartitionScanner stored = sender.storage().openScanner(scope.toScanRequest());
+        try (var scanner = new ScopedScanner(sender, scope, stored)) {
+            for (long readBytes = 0; scanner.nextRowOrPause(); readBytes = stored.getReadBytes()) {
+                assertThat(stored.getReadBytes() - readBytes)
+                        .as("bytes read by one move")
+                        .isLessThan(300_000);
+            }
+        }
+        simulation.await(pull(scope, _ -> {}));
+        simulation.runFor(Duration.ofMillis(100));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+
+        long receivedRowCount = receiver.counters().getReceivedRowCount();
+        simulation.runFor(Duration.ofMillis(100));
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(receivedRowCount);
+    }
+
     @Test
     void keepsSessionWhileReceiverSkipsItsDeletedRows() {
         writeRows(receiver, 0, 10_000);
@@ -330,6 +365,16 @@ class TransferTest {
 
         assertThat(hashRows(receiver)).hasSize(100);
         assertThat(receiver.counters().getReceivedRowCount()).isZero();
+    }
+
+    @Test
+    void pullsMediumRowWhileTransferOfLargeRowIsSlow() {
+        startSlowPullOfLargeRow();
+        write(sender, List.of(createWrite(1, 0, 20, new byte[512 << 10])));
+
+        simulation.await(pull(createScope(10, 10), _ -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(1);
     }
 
     @Test
@@ -416,16 +461,20 @@ class TransferTest {
         @Test
         @ExpectedFailure("other transfers leave no memory")
         void pullsLargeRowsWhileAnotherTransferOfThemIsSlow() {
-            write(sender, List.of(createWrite(0, 0, 10, new byte[8 << 20])));
-            simulation.await(sender.storage().flush());
-            receiverSliceDelay = SETTINGS.timeout().multipliedBy(2);
-            CompletableFuture<Void> slowPull = pull(ALL_ATOMS, _ -> {});
-            simulation.runFor(SETTINGS.timeout().dividedBy(2));
-            assertThat(slowPull).isNotDone();
-            receiverSliceDelay = Duration.ZERO;
+            startSlowPullOfLargeRow();
 
             assertThatCode(() -> simulation.await(pull(ALL_ATOMS, _ -> {}))).doesNotThrowAnyException();
         }
+    }
+
+    private void startSlowPullOfLargeRow() {
+        write(sender, List.of(createWrite(0, 0, 10, new byte[8 << 20])));
+        simulation.await(sender.storage().flush());
+        receiverSliceDelay = SETTINGS.timeout().multipliedBy(2);
+        CompletableFuture<Void> slowPull = pull(ALL_ATOMS, _ -> {});
+        simulation.runFor(SETTINGS.timeout().dividedBy(2));
+        assertThat(slowPull).isNotDone();
+        receiverSliceDelay = Duration.ZERO;
     }
 
     private void fillReceiverDisk(long freeBytes) {
@@ -439,6 +488,20 @@ class TransferTest {
                 IntStream.range(0, rowCount)
                         .mapToObj(row -> createWrite(partition, row, 10))
                         .toList());
+    }
+
+    private static Mutation createElement(int index, long stamp) {
+        var value = new byte[1_000];
+        new Random(index).nextBytes(value);
+        byte[] path = new ByteWriter().writeInt(index).toByteArray();
+        var writer = new RowListWriter();
+        writer.beginRow(COLLECTION_ROW_KEY);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, path, stamp, Atoms.NO_EXPIRY, value, 0, value.length);
+        writer.endRow();
+        var mutation =
+                new Mutation(createWrite(0, 0, stamp).key(), writer.output().toByteArray());
+        mutation.assignStamp(stamp);
+        return mutation;
     }
 
     private static Mutation createPartitionDelete(int partition, long stamp) {
