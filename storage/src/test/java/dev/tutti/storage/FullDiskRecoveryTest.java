@@ -85,6 +85,30 @@ class FullDiskRecoveryTest {
                 .isEqualTo(WriteAdmission.ACCEPTED);
     }
 
+    @Test
+    void admitsBoundedDeletesAfterOtherProgramTakesSpareSpace() {
+        int partitionCount = 600;
+        writePartitions(TABLE_ID, partitionCount);
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fillDisk(0);
+        fillDisk(0);
+
+        int deleteCount = 0;
+        while (tryWrite(createDelete(createKey(deleteCount), RowKeys.getPartitionTombstoneKey(), 20))) {
+            deleteCount++;
+        }
+
+        assertThat(deleteCount).isBetween(1, partitionCount);
+        fixture.restartAfterPowerLoss();
+        fixture.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(tryWrite(createInsert(KEY, 0, 30))).isFalse();
+        fillDisk(64 << 20);
+        fixture.await(fixture.engine.compact());
+        for (int partition = 0; partition < partitionCount; partition++) {
+            assertThat(fixture.readTimestamps(createKey(partition)).isEmpty()).isEqualTo(partition < deleteCount);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {TABLE_ID, OTHER_TABLE_ID})
     void completesFlushThatWaitsForSpaceAfterDrop(int droppedTableId) throws StorageException {
@@ -190,6 +214,17 @@ class FullDiskRecoveryTest {
                 createRowKey(0),
                 20,
                 writer -> writer.writeCell(COLUMN_ID, null, 20, expirySeconds, value, 0, value.length));
+    }
+
+    /** Returns whether the write was admitted, once it is durable. */
+    private boolean tryWrite(Mutation mutation) {
+        var durable = new CompletableFuture<Void>();
+        boolean isAdmitted =
+                fixture.engine.write(mutation, WriteCallback.completing(durable)) == WriteAdmission.ACCEPTED;
+        if (isAdmitted) {
+            fixture.await(durable);
+        }
+        return isAdmitted;
     }
 
     private void writePartitions(int tableId, int partitionCount) {

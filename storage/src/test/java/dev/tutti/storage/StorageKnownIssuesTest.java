@@ -18,7 +18,6 @@ import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -60,22 +59,6 @@ class StorageKnownIssuesTest {
         fixture.simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
-    }
-
-    @Test
-    @ExpectedFailure("admission of the delete")
-    void admitsDeleteAfterOtherProgramTakesSpareSpace() {
-        var fixture = new EngineFixture(1, SMALL_SETTINGS);
-        fixture.write(createInsert(KEY, 0, 10));
-        fixture.simulation.runFor(Duration.ofSeconds(30));
-        fillDisk(fixture, 0);
-        fillDisk(fixture, 0);
-
-        Mutation delete = createDelete(KEY, RowKeys.getPartitionTombstoneKey(), 20);
-
-        assertThat(fixture.engine.write(delete, WriteCallback.completing(new CompletableFuture<>())))
-                .as("admission of the delete")
-                .isEqualTo(WriteAdmission.ACCEPTED);
     }
 
     private static Mutation createElement(int index, byte[] value) {

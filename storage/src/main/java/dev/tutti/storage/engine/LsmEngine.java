@@ -60,6 +60,7 @@ import org.jspecify.annotations.Nullable;
 /** The log-structured {@link StorageEngine}: wires its parts, admits writes and owns the life cycle. */
 public final class LsmEngine implements StorageEngine {
     private static final int FULL_DISK_FLUSH_TICKS = 4;
+    private static final int DELETION_ALLOWANCES_PER_SEGMENT = 8;
 
     private final StorageSettings settings;
     private final DiskSpace space;
@@ -85,6 +86,7 @@ public final class LsmEngine implements StorageEngine {
     private boolean isAcceptingWrites = true;
 
     private int fullTickCount;
+    private long usedDeletionAllowanceBytes;
     private long writeCount;
     private long refusedWriteCount;
     private long writtenBytes;
@@ -144,6 +146,9 @@ public final class LsmEngine implements StorageEngine {
             writes.onTick();
             reads.resizeCache();
             flushIfDiskIsFull();
+            if (canUseReserve()) {
+                usedDeletionAllowanceBytes = 0;
+            }
 
             tasks.getLoop().schedule(settings.maintenanceIntervalNanos(), this::runMaintenance);
         }));
@@ -197,10 +202,25 @@ public final class LsmEngine implements StorageEngine {
         if (!isAcceptingWrites) {
             return WriteAdmission.STOPPED;
         }
-        if (isDiskFull() && !(canUseReserve() && (isUrgent || mutation.isDeletion()))) {
+        if (isDiskFull()
+                && !(canUseReserve() ? isUrgent || mutation.isDeletion() : tryUseDeletionAllowance(mutation))) {
             return WriteAdmission.DISK_FULL;
         }
         return writes.tryAdmit(mutation) ? WriteAdmission.ACCEPTED : WriteAdmission.OVERLOADED;
+    }
+
+    /**
+     * Without a reserve, a few deletions still fit the allocated log. Their flush waits for space, so they must stay far smaller
+     * than the compaction step that follows it. Half a segment is left for seals.
+     */
+    private boolean tryUseDeletionAllowance(Mutation mutation) {
+        int sizeBytes = new LogRecord.Write(mutation).estimateSizeBytes();
+        boolean fits =
+                usedDeletionAllowanceBytes + sizeBytes <= settings.logSegmentBytes() / DELETION_ALLOWANCES_PER_SEGMENT
+                        && log.getAllocatedFreeBytes() - sizeBytes > settings.logSegmentBytes() / 2
+                        && mutation.isDeletion();
+        usedDeletionAllowanceBytes += fits ? sizeBytes : 0;
+        return fits;
     }
 
     private boolean canUseReserve() {

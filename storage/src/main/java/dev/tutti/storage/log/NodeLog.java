@@ -241,6 +241,10 @@ public final class NodeLog {
         return durablePosition;
     }
 
+    long getAllocatedFreeBytes() {
+        return segments.getAllocatedPosition() - durablePosition;
+    }
+
     long getMaxLogBytes() {
         return maxLogBytes;
     }

@@ -36,6 +36,7 @@ final class SegmentPool {
     private long firstLiveSegment;
     private boolean isPreparing;
     private volatile long sizeBytes;
+    private volatile long allocatedPosition;
 
     SegmentPool(
             StorageTasks tasks,
@@ -85,6 +86,8 @@ final class SegmentPool {
 
     private void prepareNextSegment() {
         sizeBytes = (long) existingSegments.size() * layout.segmentBytes();
+        allocatedPosition =
+                (nextSegmentToOpen + existingSegments.headSet(firstLiveSegment).size()) * layout.segmentBytes();
         if (isPreparing || nextSegmentToOpen > lastRequiredSegment + spareSegmentCount) {
             return;
         }
@@ -114,6 +117,11 @@ final class SegmentPool {
             fileSystem.syncDirectory(layout.directory());
         }
         return fileSystem.open(layout.getPath(segment), FileSystem.Mode.SYNCHRONOUS);
+    }
+
+    /** Returns the position up to which the log can grow without taking disk space. Thread-safe. */
+    long getAllocatedPosition() {
+        return allocatedPosition;
     }
 
     /** Thread-safe. */

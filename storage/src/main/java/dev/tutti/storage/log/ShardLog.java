@@ -292,6 +292,11 @@ public final class ShardLog {
         return backlogBytes;
     }
 
+    /** Returns about how much more than this shard's backlog fits the segments that are allocated already. */
+    public long getAllocatedFreeBytes() {
+        return nodeLog.getAllocatedFreeBytes() - backlogBytes;
+    }
+
     public int getBacklogCount() {
         return records.size();
     }
