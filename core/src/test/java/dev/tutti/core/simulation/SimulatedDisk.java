@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ public final class SimulatedDisk {
     private @Nullable Path unreadableFile;
     private int unreadablePosition;
     private boolean isWholeFileUnreadable;
+    private Consumer<Path> readListener = _ -> {};
     private int remainingReadFailureCount;
     private int operationsBeforeInterruption;
     private @Nullable Runnable interruption;
@@ -128,7 +130,13 @@ public final class SimulatedDisk {
         isWholeFileUnreadable = true;
     }
 
+    /** Sets what runs within each read. In a blocking task it may run the simulation, which makes the read slow. */
+    public void setReadListener(Consumer<Path> listener) {
+        readListener = listener;
+    }
+
     boolean consumeReadFailure(Path file, long position, int length) {
+        readListener.accept(file);
         return file.equals(unreadableFile)
                 && (isWholeFileUnreadable || (position <= unreadablePosition && unreadablePosition < position + length))
                 && remainingReadFailureCount-- > 0;

@@ -111,11 +111,14 @@ final class SimulatedEventLoop implements EventLoop {
         var future = new CompletableFuture<T>();
         runAt(runNanos, () -> completeWith(outcome, task));
         runAt(completionNanos, () -> {
-            if (outcome.isCompletedExceptionally()) {
-                future.completeExceptionally(outcome.exceptionNow());
-            } else {
-                future.complete(outcome.resultNow());
-            }
+            // A task that runs the simulation itself is not done yet.
+            var _ = outcome.whenComplete((value, failure) -> {
+                if (failure != null) {
+                    future.completeExceptionally(outcome.exceptionNow());
+                } else {
+                    future.complete(value);
+                }
+            });
         });
         return future;
     }

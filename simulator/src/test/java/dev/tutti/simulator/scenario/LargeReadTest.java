@@ -14,13 +14,17 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.simulation.SimulatedNetwork.Message;
+import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.RowCodec;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Reads whose answers exceed the pools of the memory budget. */
@@ -58,11 +62,14 @@ class LargeReadTest {
             memory.createReservation(MemoryPool.BACKGROUND)
                     .forceResize(memory.getSharedCapacityBytes(MemoryPool.BACKGROUND));
         }
+        // Each tombstone is wider and older than the last, so a read cannot leave out any that a replica may lack.
+        long timestamp = scenario.getTimestamp() + TimeUnit.SECONDS.toMicros(15);
         for (int batch = 0; batch < 3; batch++) {
             var writer = new RowListWriter();
             for (int index = 200 * batch; index < 200 * (batch + 1); index++) {
-                writer.beginRow(RowKeys.createRangeTombstoneKey(RowSlice.ofRow(createRowKey(index, 30_000))));
-                writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, scenario.getTimestamp());
+                writer.beginRow(RowKeys.createRangeTombstoneKey(
+                        new RowSlice(createRowKey(-1_000, 0), createRowKey(index - 999, 60_000))));
+                writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, timestamp - index);
                 writer.endRow();
             }
             writeRows(writer, ConsistencyLevel.ALL);
@@ -74,6 +81,38 @@ class LargeReadTest {
                         ReadResult.class,
                         result -> assertThat(RowCodec.decodeLiveAtoms(result.rows(), 0))
                                 .hasSize(1));
+    }
+
+    @Test
+    void turnsToAnotherReplicaIfEachRefusalHasLaterWatermark() {
+        scenario.writeToAll(key, scenario.createValue(1, 7));
+        var refusedRequests = new ArrayList<Message>();
+        scenario.simulation.getNetwork().setDropFilter(message -> {
+            boolean isRefused = message.type() == MessageType.READ_REQUEST
+                    && (refusedRequests.isEmpty()
+                            || refusedRequests.getFirst().target().equals(message.target()));
+            if (isRefused) {
+                refusedRequests.add(message);
+                scenario.simulation.schedule(10_000, () -> refuseAsTooLarge(message));
+            }
+            return isRefused;
+        });
+
+        assertThat(readPartition()).isInstanceOf(ReadResult.class);
+        assertThat(refusedRequests).hasSize(2);
+    }
+
+    /** Answers as a replica with a small heap and an advancing watermark does. */
+    private void refuseAsTooLarge(Message request) {
+        var response = new ByteWriter()
+                .writeBytes(request.payload(), 0, Long.BYTES + 1)
+                .writeByte(ReplicaStatus.TOO_LARGE.ordinal())
+                .writeVarLong(scenario.getTimestamp());
+        ReadResult.EMPTY.writeTo(response);
+        scenario.simulation
+                .getNetwork()
+                .deliver(new Message(
+                        request.target(), request.sender(), MessageType.READ_RESPONSE, response.toByteArray()));
     }
 
     private static byte[] createRowKey(int index, int paddingBytes) {

@@ -315,6 +315,28 @@ class RestoreTest {
     }
 
     @Test
+    void importsBatchThatSlowMountTakesMinutesToRead() {
+        for (int index = 1; index < 100; index++) {
+            scenario.writeToAll(key, scenario.createValue(index, index));
+        }
+        var driver = new SnapshotDriver(scenario, saver);
+        Capture capture = driver.saveParts();
+        RestoreTarget target = driver.beginRestore().targets().getFirst();
+        var memory = saver.getDataNode().getShard(0).loop().getMemory();
+        saver.getMachine().getDisk().setReadListener(file -> {
+            if (file.startsWith(SnapshotDriver.DIRECTORY.root())
+                    && memory.getReservedBytes(MemoryPool.TRANSFER_TARGET) > 0) {
+                scenario.simulation.runFor(Duration.ofSeconds(4));
+            }
+        });
+        long startNanos = scenario.simulation.getNowNanos();
+
+        assertThat(driver.importParts(capture, target)).isEqualTo(99);
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isGreaterThan(Duration.ofMinutes(1));
+    }
+
+    @Test
     void failsRequestWhoseFilesDoNotOpen() {
         var driver = new SnapshotDriver(scenario, saver);
         PartImportRequest request = prepareImport(driver);
