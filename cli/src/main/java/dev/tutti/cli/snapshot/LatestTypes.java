@@ -7,6 +7,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.UserType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Brings a snapshot's types up to date, since its values may have fields that were added after it began. */
 final class LatestTypes {
@@ -38,9 +39,24 @@ final class LatestTypes {
             } else if (!listFieldTypes(latest, type.fields().size()).equals(listFieldTypes(type, Integer.MAX_VALUE))) {
                 throw new CommandException("type " + saved.name() + "." + type.name()
                         + " was dropped and created again during the snapshot; take a new one in another directory");
+            } else {
+                types.set(types.indexOf(latest), appendAddedFields(saved, type, latest));
             }
         }
         return types;
+    }
+
+    /** The saved names stay, because other names may belong to a new type, in which the saved values have another meaning. */
+    private static UserType appendAddedFields(Keyspace keyspace, UserType saved, UserType latest) {
+        List<Field> fields = Stream.concat(
+                        saved.fields().stream(),
+                        latest.fields().stream().skip(saved.fields().size()))
+                .toList();
+        if (fields.stream().map(Field::name).distinct().count() < fields.size()) {
+            throw new CommandException("type " + keyspace.name() + "." + saved.name()
+                    + " reused the name of a field during the snapshot; take a new one in another directory");
+        }
+        return new UserType(saved.name(), fields);
     }
 
     private static List<String> listFieldTypes(UserType type, int maxCount) {

@@ -31,6 +31,22 @@ class LatestTypesTest {
                 .hasMessageContaining("music.point was dropped and created again");
     }
 
+    @Test
+    void keepsSavedFieldNames() {
+        Catalog saved = createCatalog(createTextType("title", "artist"));
+
+        assertThat(LatestTypes.apply(saved, createCatalog(createTextType("artist", "title", "album"))))
+                .isEqualTo(createCatalog(createTextType("title", "artist", "album")));
+        assertThatThrownBy(() -> LatestTypes.apply(saved, createCatalog(createTextType("name", "artist", "title"))))
+                .hasMessageContaining("music.track reused the name of a field");
+    }
+
+    private static UserType createTextType(String... fieldNames) {
+        return new UserType(
+                "track",
+                Stream.of(fieldNames).map(name -> new Field(name, "text")).toList());
+    }
+
     private static UserType createType(String name, String... fieldTypes) {
         return new UserType(
                 name, Stream.of(fieldTypes).map(type -> new Field(type, type)).toList());
