@@ -15,6 +15,11 @@ written into one of eight allocated `standby-N` files and renamed, and the file 
 **Rejected.** Releasing a little space just before each write, for which the other program competes.
 
 **Cost.** A busy shard holds 64 to 192 MiB more in spare files until space is scarce, and a node 8 MiB of standby files. Those do not help a file
-above 1 MiB, or a copy-on-write file system. While a program takes every freed block, deletes are still refused, since tombstones need space.
+above 1 MiB, or a copy-on-write file system.
 
-**Tests.** `FullDiskRecoveryTest.admitsDeletesAfter...` and `completesFlushThatWaitsForSpaceAfterDrop`; `StandbyFilesTest`.
+**If a program takes every freed block,** all deletes were still refused. The log is allocated ahead, so each shard now admits an eighth of a segment of them, 1 MiB by default, while
+half a segment stays free. Their flush waits for space, and the log is not recycled until then.
+
+**Still open.** Further deletes are refused, and none frees space before the program stops. A larger allowance would let the flush take the space that the next compaction needs.
+
+**Tests.** `FullDiskRecoveryTest.admitsDeletesAfter...`, `admitsBoundedDeletesAfter...` and `completesFlushThatWaitsForSpaceAfterDrop`; `StandbyFilesTest`.

@@ -14,11 +14,14 @@ with a boundary behind those rows. The same reads took 0.9 to 1.2 s.
 
 **Cost.** Two further passes over the header for about 100,000 rows, only where the read used to fail.
 
-**Still open.** Tombstones that a replica may lack are part of the result, and so limited until they are repaired. So is a row: no replica knows its size when it
+**Unrepaired tombstones** are part of the result, and still failed the read. In the same passes, `TombstoneWindow` now ends it after 8 MiB of them have begun, and leaves out those that
+the newest one over its first key supersedes, as in a queue. Each part costs three passes over the header.
+
+**Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it
 admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and
 deleting elements or the row, work at any size.
 
-**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep`.
+**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep` and `readsRowsUnderNestedRangeTombstonesThatReplicasMayLack`.
 
 Two related leads did not reproduce. A scan over 90,000 range tombstones, once seen to take 13 s, takes under 1 s since listings stop at a large header. If only some
 replicas have such a header, the partition is read separately (`RangeListingTest`).

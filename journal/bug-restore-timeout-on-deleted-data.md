@@ -10,4 +10,4 @@
 
 **Cost.** A hung mount is noticed after up to 60 s. One block must still arrive in time, so a value of 15 MiB needs 0.5 MiB/s.
 
-**Test.** `ProgressTimeoutTest`. The simulator runs a blocking task in one step, so it cannot show a slow read.
+**Test.** `RestoreTest.importsBatchThatSlowMountTakesMinutesToRead` and `ProgressTimeoutTest`.

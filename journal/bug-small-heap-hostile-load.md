@@ -28,10 +28,13 @@ During a catch-up of such rows, a second model-run test saw 17 of 39 reads of 30
 A restore and a `snapshot --keyspace` of such values each occupy a turn too.
 The shared parts of all pools have one lock. A write above 16 KiB always evicts its partition from the cache of small partitions.
 
-**Still open.** This is no proof of a bound. Messages between nodes are limited per connection, and scans retain memtables of small values without reserving them.
-Reserving those would make ordinary transfers take turns on every heap, and no run has failed for them.
+**Memtables under scans.** Each open scan still retained up to three flushed memtables. Reserving those would make ordinary transfers take turns on every heap. A flush now hands its
+files to the open scans, which release the memtable and continue there at their next partition. That costs a scan further block reads, and keeps those files on the disk until it ends.
 
-**Tests.** `OverdraftLimiterTest`, `LargeValueRetentionTest` and `LargeReadTest.stopsWaitingForMergeMemoryAtTheTimeout`. `StorageKnownIssuesTest.reservesMemtableThatScanRetains` is an expected failure.
+**Still open.** This is no proof of a bound. Messages between nodes are limited per connection. A scan retains what the memtable had of its current table and range until it leaves
+its partition, which for one hot partition can be the whole memtable. It also keeps a memtable if a discard deletes one of the flushed files at once.
+
+**Tests.** `OverdraftLimiterTest`, `ScanAcrossFlushTest`, `LargeValueRetentionTest` and `LargeReadTest.stopsWaitingForMergeMemoryAtTheTimeout`. `StorageKnownIssuesTest.reservesMemtableThatScanRetains` is an expected failure.
 
 ## Earlier attempts to show it
 

@@ -13,7 +13,10 @@ Scans also pass the deleted elements of a collection by the index, as reads do, 
 
 **Cost.** One round trip per 64 MiB that `verify` scans.
 
-**Still open.** `verify` scans one partition in one request, with a timeout of ten minutes. In other files, the deleted elements of one collection are skipped in one move until compaction
-removes them, since a pause within a row would change the fragments that replicas compare.
+**Within a row.** In other files, one move skipped all deleted elements of a collection. `FragmentMerger` now pauses after each fragment's worth of them, and keeps its unfinished
+fragment, so replicas still compare the same fragments. A page that ends there ends before that fragment.
 
-**Tests.** `BlockAccessTest.scansNoBlockOfDiscardedRows`, `LargeRowTest.scansFewBlocksOfDeletedElements` and `DigestScanTest`.
+**Within a partition.** `verify` gave up on a page after ten minutes. A replica now answers within 10 s that its scan is pending, and the caller asks again. Nodes of b18cc03 keep the limit.
+
+**Tests.** `BlockAccessTest.scansNoBlockOfDiscardedRows`, `LargeRowTest.scansFewBlocksOfDeletedElements` and `DigestScanTest`;
+`TransferTest.pausesWithinDeletedElementsWithoutChangingFragments` and `DigestPollingTest`.

@@ -1,5 +1,6 @@
 package dev.tutti.storage;
 
+import static dev.tutti.storage.EngineFixture.ALL_RANGES;
 import static dev.tutti.storage.EngineFixture.RANGE_COUNT;
 import static dev.tutti.storage.TestMutations.COLLECTION_COLUMN_ID;
 import static dev.tutti.storage.TestMutations.createDelete;
@@ -18,6 +19,7 @@ import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,38 @@ class StorageKnownIssuesTest {
         fixture.simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(fixture.engine.isDiskFull()).as("the disk is full").isFalse();
+    }
+
+    @Test
+    @ExpectedFailure("estimated bytes")
+    void reservesMemtableThatScanRetains() throws StorageException {
+        var fixture = new EngineFixture(1, LARGE_SETTINGS);
+        IntStream.range(0, 64).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
+
+        try (PartitionScanner scanner =
+                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+            scanner.nextPartition();
+            fixture.await(fixture.engine.flush());
+
+            assertThat(scanner.estimateMemoryBytes()).as("estimated bytes").isGreaterThan(4 << 20);
+        }
+    }
+
+    @Test
+    @ExpectedFailure("admission of the delete")
+    void admitsManyDeletesAfterOtherProgramTakesSpareSpace() {
+        var fixture = new EngineFixture(1, SMALL_SETTINGS);
+        fixture.write(createInsert(KEY, 0, 10));
+        fixture.simulation.runFor(Duration.ofSeconds(30));
+        fillDisk(fixture, 0);
+        fillDisk(fixture, 0);
+
+        for (int partition = 0; partition < 1_000; partition++) {
+            Mutation delete = createDelete(createKey(partition), RowKeys.getPartitionTombstoneKey(), 20);
+            assertThat(fixture.engine.write(delete, WriteCallback.completing(new CompletableFuture<>())))
+                    .as("admission of the delete")
+                    .isEqualTo(WriteAdmission.ACCEPTED);
+        }
     }
 
     private static Mutation createElement(int index, byte[] value) {
