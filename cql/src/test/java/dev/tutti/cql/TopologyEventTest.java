@@ -374,8 +374,18 @@ class TopologyEventTest {
         assertThat(java.receiveAll()).hasAtLeastOneElementOfType(SchemaChange.class);
     }
 
+    @Test
+    void doesNotMoveControlConnectionOfEarlyJavaDriver() {
+        TestClient control = registerForSchemaEvents("4.9.0");
+
+        announceStatus(NodeStatus.DRAINING, 1);
+
+        assertThat(receiveEvents(control)).isEmpty();
+        assertThat(control.getConnection().isExpectedToLeave()).isFalse();
+    }
+
     @ParameterizedTest
-    @ValueSource(strings = {"4.9.0", "4.19.4"})
+    @ValueSource(strings = {"4.15.0", "4.19.4"})
     void movesJavaControlConnectionAndPostponesTheSchemaRefreshBeforeClosing(String driverVersion) {
         TestClient control = registerForSchemaEvents(driverVersion);
         node.cluster.announceStatus(getNodeId(1), NodeStatus.DRAINING);

@@ -152,10 +152,8 @@ final class EventSubscriber {
     /** Returns whether a drain of the local node makes the driver open its next control connection before this one closes. */
     boolean canMoveControlConnection() {
         NodeInfo localNode = cluster.getMetadata().getNode(cluster.getLocalNodeId());
-        // During a rebuild, an early version has removed a peer, which may be the only one.
-        return (driver == DriverKind.JAVA || (driver == DriverKind.EARLY_JAVA_4 && pendingDifference == null))
-                && localNode != null
-                && NodeRows.isAdvertised(localNode);
+        // After a move, version 4.9 takes each close of its previous connection for a failure, and moves without end.
+        return driver == DriverKind.JAVA && localNode != null && NodeRows.isAdvertised(localNode);
     }
 
     /**
