@@ -29,6 +29,7 @@ Each bug's file has its cost. These matter most:
 | A node is down or cut off | [`TRUNCATE`, `DROP`, `ALTER TYPE` and a new default TTL are refused](bug-cut-off-node-old-schema.md) |
 | Such a change is being decided | [The writes that it would void wait](bug-late-truncate.md) |
 | A node reboots while another replica is away | [Its ranges wait](bug-unnoticed-old-disk.md) for that replica, or for `trust-disk` |
+| A node reboots while too few other acceptors answer | [Its ranges with one copy wait](bug-old-disk-from-factor-one.md) too |
 | A process restarts just after another node failed | [It serves about 10 s later](bug-old-disk-with-marker.md) |
 | An acceptor changes its address while another is down | [It waits](bug-copy-votes-beside-original.md) |
 | A node has reached no peer for 10 s | [It refuses the requests that need its clock](bug-cut-off-drifting-clock.md) |

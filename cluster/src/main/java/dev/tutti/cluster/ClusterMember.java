@@ -59,6 +59,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     private final MemberContext context;
     private final StartKind startKind;
+    private final boolean isNewDisk;
     private final StatusBoard board = new StatusBoard();
     private final ClockMonitor clockMonitor;
     private final ClusterClock clock;
@@ -91,6 +92,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                         marker.trackPosition("epoch", bootstrap.log().getHeadEpoch())::setValue);
         localNode = bootstrap.localNode();
         startKind = bootstrap.startKind();
+        isNewDisk = bootstrap.isNewDisk();
         context = new MemberContext(
                 loop,
                 rpc,
@@ -215,7 +217,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
-        AdmissionService.register(context, proposer);
+        AdmissionService.register(context, proposer, acceptor);
         Activator.start(context, proposer, board);
         DepartureCompleter.start(context, proposer);
         CreationTimeCorrector.start(context, proposer, board::isAlive);
@@ -300,6 +302,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     @Override
     public StartKind getStartKind() {
         return startKind;
+    }
+
+    @Override
+    public boolean isNewDisk() {
+        return isNewDisk;
     }
 
     @Override

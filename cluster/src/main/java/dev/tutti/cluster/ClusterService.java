@@ -26,6 +26,9 @@ public interface ClusterService {
 
     StartKind getStartKind();
 
+    /** Returns whether this process created the disk's identity. Any other disk may be an old copy. */
+    boolean isNewDisk();
+
     /** Adds a listener for later epochs. They arrive in ascending order, but some may be skipped. */
     void addMetadataListener(Consumer<ClusterMetadata> listener);
 

@@ -139,6 +139,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public boolean isNewDisk() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public StartKind getStartKind() {
         throw new UnsupportedOperationException();
     }

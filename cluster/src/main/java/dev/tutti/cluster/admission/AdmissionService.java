@@ -10,6 +10,7 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
@@ -26,15 +27,17 @@ public final class AdmissionService {
 
     private final MemberContext context;
     private final Proposer proposer;
+    private final Acceptor acceptor;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    private AdmissionService(MemberContext context, Proposer proposer) {
+    private AdmissionService(MemberContext context, Proposer proposer, Acceptor acceptor) {
         this.context = context;
         this.proposer = proposer;
+        this.acceptor = acceptor;
     }
 
-    public static void register(MemberContext context, Proposer proposer) {
-        var service = new AdmissionService(context, proposer);
+    public static void register(MemberContext context, Proposer proposer, Acceptor acceptor) {
+        var service = new AdmissionService(context, proposer, acceptor);
         context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
     }
 
@@ -46,11 +49,11 @@ public final class AdmissionService {
             return refuse("it belongs to clusterName=" + identity.name() + " in dataCenter=" + identity.dataCenter()
                     + ", not to clusterName=" + request.clusterName() + " in dataCenter=" + request.dataCenter());
         }
+        if (request.formerClusterId() != null) {
+            return supplyLostMetadata(request.candidate().diskId());
+        }
         if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {
             return CompletableFuture.completedFuture(createAdmission());
-        }
-        if (request.formerClusterId() != null) {
-            return refuse("this data directory is no longer a member's; empty it to join as a new node");
         }
         if (request.replacedAddress() == null) {
             return proposeJoin(request.candidate());
@@ -61,6 +64,19 @@ public final class AdmissionService {
         }
         var replacement = new RingChange.Replace(replaced.diskId(), request.candidate());
         return createResponse(confirmCandidate(request.candidate()).thenCompose(_ -> proposer.propose(replacement)));
+    }
+
+    /** By a stale epoch, the disk would discard the ranges that it has gained since, or count as no member's. */
+    private CompletableFuture<AdmissionResponse> supplyLostMetadata(long diskId) {
+        return acceptor.confirmHeadForDisk(diskId).thenCompose(isConfirmed -> {
+            if (!isConfirmed) {
+                return CompletableFuture.completedFuture(AdmissionResponse.of(
+                        Verdict.RETRY, "the other metadata acceptors have not confirmed its epoch; start them"));
+            }
+            return context.getMetadata().getNodeByDiskId(diskId) == null
+                    ? refuse("this data directory is no longer a member's; empty it to join as a new node")
+                    : CompletableFuture.completedFuture(createAdmission());
+        });
     }
 
     private CompletableFuture<AdmissionResponse> proposeJoin(Candidate candidate) {

@@ -4,6 +4,7 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Endpoint;
@@ -13,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -103,19 +105,34 @@ public final class Acceptor {
         if (base.getEpoch() != epoch) {
             return CompletableFuture.completedFuture(false);
         }
-        int localNodeId = context.localNodeId();
-        long peerCount =
-                base.getAcceptorIds().stream().filter(id -> id != localNodeId).count();
-        // This many peers include a member of every majority, other than this node.
-        long requiredCount = Math.min(peerCount, base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
+        return checkOtherAcceptors(
+                base,
+                id -> id != context.localNodeId(),
+                response -> response.vote().entry() == null);
+    }
+
+    /**
+     * Confirms that no other acceptor has a later epoch than this node, for the disk that has lost its metadata. A
+     * pending vote does not count, since deciding it may need that disk's node.
+     */
+    public CompletableFuture<Boolean> confirmHeadForDisk(long diskId) {
+        ClusterMetadata base = context.getMetadata();
+        NodeInfo node = base.getNodeByDiskId(diskId);
+        return checkOtherAcceptors(base, id -> node == null || id != node.id(), _ -> true);
+    }
+
+    /** Returns whether enough of the acceptors that satisfy isOther have no epoch after base, and satisfy condition. */
+    private CompletableFuture<Boolean> checkOtherAcceptors(
+            ClusterMetadata base, IntPredicate isOther, Predicate<VoteResponse> condition) {
+        long otherCount = base.getAcceptorIds().stream().filter(isOther::test).count();
+        // This many of them include a member of every majority, other than the excluded node.
+        long requiredCount = Math.min(otherCount, base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
         return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
             long responseCount = responses.stream()
-                    .filter(response -> response.acceptorId() != localNodeId)
+                    .filter(response -> isOther.test(response.acceptorId()))
                     .count();
             return responseCount >= requiredCount
-                    && responses.stream()
-                            .allMatch(response -> response.headEpoch() <= epoch
-                                    && response.vote().entry() == null);
+                    && responses.stream().allMatch(condition.and(response -> response.headEpoch() <= base.getEpoch()));
         });
     }
 

@@ -231,7 +231,9 @@ public final class ConvergenceService implements Convergence {
             return ReadReadiness.READY;
         }
         RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica == null ? ReadReadiness.NOT_READY : replica.getReadReadiness();
+        return replica == null || rollbacks.mayHaveLostCutover(replica)
+                ? ReadReadiness.NOT_READY
+                : replica.getReadReadiness();
     }
 
     @Override

@@ -255,7 +255,7 @@ public final class TestShard {
                 new Class<?>[] {ClusterService.class},
                 (_, method, _) -> switch (method.getName()) {
                     case "getLocalNodeId" -> nodeId;
-                    case "getStartKind" -> startKind;
+                    case "isNewDisk" -> startKind != StartKind.RESTARTED;
                     case "getClock" -> clock;
                     case "confirmLatestEpoch" -> CompletableFuture.completedFuture(true);
                     default -> throw new UnsupportedOperationException(method.getName());

@@ -75,7 +75,9 @@ public final class ReadinessTracker {
 
     /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */
     public boolean mayBeInObsoleteReplicaSet(RangeReplica replica) {
-        return table.isAwaitingEpochConfirmation(replica) || rollbacks.mayHaveLostOnlyAdoption(replica);
+        return table.isAwaitingEpochConfirmation(replica)
+                || rollbacks.mayHaveLostOnlyAdoption(replica)
+                || rollbacks.mayHaveLostCutover(replica);
     }
 
     /** Pulling from a peer that knows a schema or role change does not bring that change back. */

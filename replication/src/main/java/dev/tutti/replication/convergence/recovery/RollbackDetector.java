@@ -1,6 +1,5 @@
 package dev.tutti.replication.convergence.recovery;
 
-import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.convergence.recovery.NodeDisk.MarkerVerdict;
@@ -58,7 +57,7 @@ public final class RollbackDetector {
         this.disk = disk;
         recoveredHistory = store.loadRecord(BOOTS).orElse(BootHistory.EMPTY);
         bootId = context.getRandom().nextLong();
-        lacksEpochProof = context.cluster().getStartKind() == StartKind.RESTARTED;
+        lacksEpochProof = !context.cluster().isNewDisk();
         mayLackOlderKeyspace = lacksEpochProof;
         // The start that detected the rollback may have ended before the confirmation.
         hasUnconfirmedRollback = recoveredHistory.hasUnconfirmedRollback();
@@ -262,10 +261,22 @@ public final class RollbackDetector {
 
     /**
      * Returns whether the replica may have lost an epoch that none of its peers knows: a change of the schema, the roles
-     * or the ring waits for only one of two replicas. The pair must then neither confirm nor complete each other.
+     * or the ring waits for only one of two replicas, and for an only copy. The pair must then neither confirm nor
+     * complete each other. With timed proofs an only copy is trusted, since it has no peer that could vouch for it.
      */
     public boolean mayHaveLostOnlyAdoption(RangeReplica replica) {
-        return !replica.isReady() && replica.getReplicaSet().current().length == 2 && mayHaveLostEpoch();
+        int replicaCount = replica.getReplicaSet().current().length;
+        return !replica.isReady()
+                && (replicaCount == 2 || (replicaCount == 1 && !disk.trustsTimedProofs()))
+                && mayHaveLostEpoch();
+    }
+
+    /**
+     * Returns whether the replica's fill may have ended in an epoch that the disk has lost. It may be the only member
+     * that the quorums before and after that epoch share, so it must neither answer nor finish the fill again.
+     */
+    public boolean mayHaveLostCutover(RangeReplica replica) {
+        return replica.getPhase() == Phase.FILLING && mayHaveLostEpoch();
     }
 
     /**
@@ -276,7 +287,7 @@ public final class RollbackDetector {
         boolean isConfirmed =
                 table.countReplicas(state -> state == ReplicaState.UNCONFIRMED || state == ReplicaState.VOUCHED) == 0
                         && !mayHaveLostEpoch()
-                        && !(table.getReplicas().isEmpty() && context.cluster().getStartKind() == StartKind.RESTARTED);
+                        && !(table.getReplicas().isEmpty() && !context.cluster().isNewDisk());
         long bootNumber = isConfirmed ? history.boots().getLast().bootNumber() : recoveredHistory.confirmedBootNumber();
         return bootNumber == history.confirmedBootNumber() && hasUnconfirmedRollback == history.hasUnconfirmedRollback()
                 ? historyWrite

@@ -124,6 +124,7 @@ final class Round {
             replica.raisePurgeFence(purgeFence);
         }
         link.recordReport((int) report.flags()[row], completeStamp, report.watermarks()[row]);
+        replica.inheritWatermark(link);
         if (replica.isDiscarding() && !replica.isBusy() && link.isReportedAs(SourceFlags.WHOLE)) {
             raiseDiscardBound(link);
         }

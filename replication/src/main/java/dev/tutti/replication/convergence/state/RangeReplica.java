@@ -135,6 +135,7 @@ public final class RangeReplica {
             transitionTo(getPhase() == Phase.FILLING ? ReplicaState.FILL_ROUNDS : ReplicaState.REBUILD_ROUNDS);
         }
         columns.raise(COMPLETE_STAMP, row, sourceCompleteStamp);
+        links.forEach(this::inheritWatermark);
     }
 
     /** Lets the copy count toward quorums whenever newIsProofValid returns true. */
@@ -447,6 +448,19 @@ public final class RangeReplica {
     /** Adopts a peer's watermark, up to which a rebuild must discard. */
     public void raiseWatermark(long stamp) {
         columns.raise(WATERMARK, row, stamp);
+    }
+
+    /**
+     * Adopts the peer's reported watermark after a snapshot, which carries its source's purges. The copy's own watermark
+     * stands still while a replica is down, and must reveal it if that replica returns with an older disk.
+     */
+    public void inheritWatermark(Link link) {
+        long stamp = Math.min(link.getReportedWatermark(), getCompleteStamp());
+        if (getPhase() != Phase.WHOLE && stamp > getWatermark()) {
+            raiseWatermark(stamp);
+            // The peer may have reached it under longer grace periods, so it permits no purge here.
+            raisePurgeFence(stamp + 1);
+        }
     }
 
     /** Raises completeStamp and the watermark as far as the links allow. */
