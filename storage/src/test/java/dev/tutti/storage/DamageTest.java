@@ -201,9 +201,9 @@ class DamageTest {
     @ValueSource(booleans = {false, true})
     void recoversFileWhoseTrailerWasUnreadableWithoutUndoingLaterDeletes(boolean isRestarted) throws StorageException {
         fixture.writeFile(MUTATIONS);
-        fixture.await(fixture.engine.compact());
         Path file = restartWithUnreadableTrailer();
         fixture.await(fixture.engine.recoverDamagedBlocks());
+        assertThat(fixture.engine.hasUnreadableFiles()).isTrue();
         MUTATIONS.forEach(mutation -> fixture.readTimestamps(mutation.key()));
         fixture.writeFile(
                 List.of(createDelete(createKey(1), createRowKey(0), 500), createInsert(createKey(2), 0, 500)));

@@ -20,6 +20,8 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -54,7 +56,9 @@ class LargeReadTest {
 
     @Test
     void learnsFromRefusalThatRangeTombstonesAreRepaired() {
-        scenario.writeToAll(key, scenario.createValue(1, 7));
+        long timestamp = scenario.getTimestamp() + TimeUnit.SECONDS.toMicros(16);
+        scenario.writeToAll(
+                key, Atom.ofValue(new Cell(1, Cell.FIRST_COLUMN, Cell.NO_PATH), timestamp + 1, Atoms.NO_EXPIRY, 7));
         assertThat(readPartition()).isInstanceOf(ReadResult.class);
         // Without compaction, no tombstone is purged.
         for (SimulatedNode node : scenario.cluster.getNodes()) {
@@ -63,12 +67,11 @@ class LargeReadTest {
                     .forceResize(memory.getSharedCapacityBytes(MemoryPool.BACKGROUND));
         }
         // Each tombstone is wider and older than the last, so a read cannot leave out any that a replica may lack.
-        long timestamp = scenario.getTimestamp() + TimeUnit.SECONDS.toMicros(15);
         for (int batch = 0; batch < 3; batch++) {
             var writer = new RowListWriter();
             for (int index = 200 * batch; index < 200 * (batch + 1); index++) {
                 writer.beginRow(RowKeys.createRangeTombstoneKey(
-                        new RowSlice(createRowKey(-1_000, 0), createRowKey(index - 999, 60_000))));
+                        new RowSlice(RowSlice.ALL.start(), createRowKey(index, 60_000))));
                 writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, timestamp - index);
                 writer.endRow();
             }
