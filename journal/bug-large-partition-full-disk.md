@@ -14,6 +14,9 @@ its output, less the inputs that it has deleted, exceeds that. Steps commit as b
 **Cost.** A full disk writes output that it may discard. The rows that remain of one partition must fit the budget, about 100 MiB with the default reserve.
 
 **Still open.** Larger remainders need steps that end within a partition and free the start of an input. Files are deleted only whole, and the manifest hides spans only by token,
-so both formats would have to change beyond what commit b18cc03 can open. This was judged from the formats, and not built.
+so both formats would have to change beyond what commit b18cc03 can open.
+
+**Failed attempt.** A prototype kept the formats: it cut a large partition into several files, and on a full disk merged one of them at a time with the tombstones. Those files overlap by token, and the
+simulated engine did not finish. Once the planner counted them all as base files, each was still a layer, so writes were refused at 128 of them, and the test's disk stayed full.
 
 **Test.** `FullDiskRecoveryTest.compactsLargePartitionOnFullDiskIfItsRemainingRowsFit`.
