@@ -42,10 +42,9 @@ A member that is cut off while it has an intent refuses them until it reconnects
 **Limits.** Intents need protocol version 4. With `cql.allow_changes_with_silent_nodes`, a member gets 1.5 s to adopt the intent, and one that misses it delays nothing.
 A client whose timeout is below 2 s can still lose the writes of the difference, since the protocol does not tell the node when its client stops waiting.
 
-**Open.** A model-run test still lost 20 of 20 writes in two cases, for which no fix has been tried. A driver's retry through another node keeps its timestamp, which is ignored if that connection has
-carried a later one. A statement that TCP retransmits to a machine that was paused with its clocks also seems recent.
+**Later fixes** cover [a driver's retry](bug-truncate-retry-on-busy-connection.md) and [a retransmission to a resumed machine](bug-truncate-retransmitted-after-pause.md).
 
 **What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
 a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written. The same holds for a second delayed statement after a refusal on that connection, which equals the repeat of a client whose clock has fallen behind.
 
-**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; three expected failures in `KnownIssuesTest` for the rest.
+**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; an expected failure in `KnownIssuesTest` for the rest.

@@ -449,6 +449,14 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
+    public long estimateWallMicros() {
+        long wallMicros = context.loop().getClock().getWallMicros();
+        return clockMonitor.isWallTimeTrusted(wallMicros)
+                ? wallMicros
+                : wallMicros - clockMonitor.computeOffsetMicros();
+    }
+
+    @Override
     public boolean isWallTimeTrusted(long wallMicros) {
         return clockMonitor.isWallTimeTrusted(wallMicros);
     }

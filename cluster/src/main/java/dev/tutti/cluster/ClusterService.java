@@ -132,6 +132,9 @@ public interface ClusterService {
     /** The same for wallMicros, which the caller has just read. The clock may have been corrected since. */
     boolean isWallTimeTrusted(long wallMicros);
 
+    /** Returns the local wall time if it is trusted, or else the median of the measured peers'. */
+    long estimateWallMicros();
+
     /** Returns how far a trusted wall clock may have drifted since a peer confirmed it, or 0 if that was recent. */
     long getClockUncertaintyMicros();
 

@@ -174,6 +174,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public long estimateWallMicros() {
+        return wallMicros;
+    }
+
+    @Override
     public boolean isWallTimeTrusted(long readingMicros) {
         return true;
     }

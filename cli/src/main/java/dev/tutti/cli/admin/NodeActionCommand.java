@@ -36,7 +36,7 @@ public abstract class NodeActionCommand extends AdminCommand {
             })
     public static final class RecoverMetadata extends NodeActionCommand {
         public RecoverMetadata() {
-            super(AdminEndpoint.RECOVER_METADATA, "appointed live acceptors. Now remove or replace the lost nodes.");
+            super(AdminEndpoint.RECOVER_METADATA, "appointed live acceptors. Now replace the lost nodes.");
         }
     }
 }

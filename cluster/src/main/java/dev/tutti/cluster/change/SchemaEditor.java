@@ -125,7 +125,7 @@ final class SchemaEditor {
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
         TableMetadata table = requireTable(truncation.keyspace(), truncation.table());
-        recordTruncation(table.uuid(), truncation.clientTimestamp(), "truncated table " + table.name());
+        recordTruncation(truncation, truncation.clientTimestamp(), "truncated table " + table.name());
         draft.addPendingChange(truncation);
         putEmptyTable(
                 table.uuid(),
@@ -138,17 +138,18 @@ final class SchemaEditor {
         draft.tables.remove(table.id());
     }
 
-    /** The object is identified by its name, because a repeat would drop the one that was created since. */
     private void recordDrop(SchemaChange drop, @Nullable Long clientTimestamp, String description) {
-        byte[] name = ChangeScope.of(drop).paths().toString().getBytes(StandardCharsets.UTF_8);
-        recordTruncation(UUID.nameUUIDFromBytes(name), clientTimestamp, "dropped " + description);
+        recordTruncation(drop, clientTimestamp, "dropped " + description);
     }
 
     /** A driver may repeat a request whose connection broke, which would delete the rows written since the first. */
-    private void recordTruncation(UUID uuid, @Nullable Long clientTimestamp, String effect) {
+    private void recordTruncation(SchemaChange change, @Nullable Long clientTimestamp, String effect) {
         if (clientTimestamp == null || !draft.recordsPendingChanges()) {
             return;
         }
+        // The object is identified by its name, because a repeat would affect the one that was created since.
+        UUID uuid =
+                UUID.nameUUIDFromBytes(ChangeScope.of(change).paths().toString().getBytes(StandardCharsets.UTF_8));
         List<Truncation> recent = draft.recentTruncations.stream()
                 .filter(earlier -> draft.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
                 .toList();

@@ -1,8 +1,8 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.core.runtime.Clock;
 import dev.tutti.cql.protocol.QueryOptions;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Estimates from a request's default timestamp when its client sent it. An old timestamp may also be fixed, chosen or
@@ -12,35 +12,51 @@ import java.util.concurrent.TimeUnit;
 final class SendTimeEstimator {
     private static final long MAX_CLOCK_OFFSET_MICROS = TimeUnit.SECONDS.toMicros(1);
 
-    private final Clock clock;
+    /** A driver's retry keeps the timestamp of its first attempt, which a heartbeat ends within about half of this. */
+    private static final long MAX_RETRY_AGE_MICROS = TimeUnit.MINUTES.toMicros(2);
+
+    private final LongSupplier wallMicrosSupplier;
 
     /** The highest timestamp that agreed with the wall clock on arrival. */
     private long referenceMicros = QueryOptions.NO_TIMESTAMP;
 
     private long referenceSendNanos;
+    private boolean hasReferenceAdvanced;
     private boolean isDisagreeing;
 
-    SendTimeEstimator(Clock clock) {
-        this.clock = clock;
+    SendTimeEstimator(LongSupplier wallMicrosSupplier) {
+        this.wallMicrosSupplier = wallMicrosSupplier;
     }
 
     /** Records the request, and returns a monotonic time that is at most arrivalNanos. */
     long estimateSendNanos(long timestampMicros, long arrivalNanos) {
-        if (timestampMicros <= referenceMicros) {
+        if (timestampMicros == QueryOptions.NO_TIMESTAMP || isChosenTimestamp(timestampMicros)) {
             return arrivalNanos;
         }
-        long lagMicros = clock.getWallMicros() - timestampMicros;
+        long lagMicros = wallMicrosSupplier.getAsLong() - timestampMicros;
+        long sendNanos = arrivalNanos - TimeUnit.MICROSECONDS.toNanos(Math.max(0, lagMicros));
         isDisagreeing = lagMicros < -MAX_CLOCK_OFFSET_MICROS || lagMicros > MAX_CLOCK_OFFSET_MICROS;
-        if (!isDisagreeing) {
+        if (!isDisagreeing && timestampMicros > referenceMicros) {
+            hasReferenceAdvanced = referenceMicros != QueryOptions.NO_TIMESTAMP;
             referenceMicros = timestampMicros;
-            referenceSendNanos = arrivalNanos - TimeUnit.MICROSECONDS.toNanos(Math.max(0, lagMicros));
+            referenceSendNanos = sendNanos;
         }
-        return referenceMicros == QueryOptions.NO_TIMESTAMP
-                ? arrivalNanos
-                : referenceSendNanos
-                        + Math.min(
-                                arrivalNanos - referenceSendNanos,
-                                TimeUnit.MICROSECONDS.toNanos(timestampMicros - referenceMicros));
+        if (referenceMicros == QueryOptions.NO_TIMESTAMP) {
+            return arrivalNanos;
+        }
+        // The earlier of two estimates: the monotonic clock may omit a pause, and the wall clock may have been set
+        // back.
+        return referenceSendNanos
+                + Math.min(
+                        sendNanos - referenceSendNanos,
+                        TimeUnit.MICROSECONDS.toNanos(timestampMicros - referenceMicros));
+    }
+
+    /** Returns whether timestampMicros is the connection's fixed one, or too far below the reference for a retry. */
+    private boolean isChosenTimestamp(long timestampMicros) {
+        return timestampMicros == referenceMicros
+                ? !hasReferenceAdvanced
+                : timestampMicros < referenceMicros && timestampMicros < referenceMicros - MAX_RETRY_AGE_MICROS;
     }
 
     /** Ignores timestamps until one agrees again, unless the latest did, so that a clock that has fallen behind causes one refusal only. */

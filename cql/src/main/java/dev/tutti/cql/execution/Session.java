@@ -56,7 +56,7 @@ public final class Session {
         this.responses = responses;
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
-        sendTimeEstimator = new SendTimeEstimator(shard.getLoop().getClock());
+        sendTimeEstimator = new SendTimeEstimator(shard.getCluster()::estimateWallMicros);
     }
 
     SendTimeEstimator getSendTimeEstimator() {

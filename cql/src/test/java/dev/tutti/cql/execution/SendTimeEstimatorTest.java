@@ -9,7 +9,7 @@ import dev.tutti.cql.protocol.QueryOptions;
 import org.junit.jupiter.api.Test;
 
 class SendTimeEstimatorTest implements Clock {
-    private final SendTimeEstimator estimator = new SendTimeEstimator(this);
+    private final SendTimeEstimator estimator = new SendTimeEstimator(this::getWallMicros);
     private long nowSeconds;
     private long wallOffsetSeconds;
 
@@ -40,11 +40,12 @@ class SendTimeEstimatorTest implements Clock {
 
     @Test
     void ignoresFixedOldFutureAndAbsentTimestamps() {
-        assertThat(estimateDelaySeconds(100, 100)).isZero();
+        assertThat(estimateDelaySeconds(1000, 1000)).isZero();
 
-        assertThat(estimateDelaySeconds(100, 130)).isZero();
-        assertThat(estimateDelaySeconds(1, 130)).isZero();
-        assertThat(estimateDelaySeconds(Long.MAX_VALUE, 130)).isZero();
+        assertThat(estimateDelaySeconds(1000, 1030)).isZero();
+        assertThat(estimateDelaySeconds(879, 1030)).isZero();
+        assertThat(estimateDelaySeconds(1, 1030)).isZero();
+        assertThat(estimateDelaySeconds(Long.MAX_VALUE, 1030)).isZero();
         assertThat(estimator.estimateSendNanos(QueryOptions.NO_TIMESTAMP, getMonotonicNanos()))
                 .isEqualTo(getMonotonicNanos());
     }
@@ -60,11 +61,40 @@ class SendTimeEstimatorTest implements Clock {
     }
 
     @Test
-    void ignoresStepOfLocalWallClock() {
+    void measuresRetryFromItsFirstAttempt() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+        assertThat(estimateDelaySeconds(104, 104)).isZero();
+
+        assertThat(estimateDelaySeconds(99, 104)).isEqualTo(5);
+        assertThat(estimateDelaySeconds(104, 108)).isEqualTo(4);
+        assertThat(estimateDelaySeconds(109, 109)).isZero();
+    }
+
+    @Test
+    void stopsRelyingOnClientClockThatWasSetBack() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+
+        assertThat(estimateDelaySeconds(71, 101)).isEqualTo(30);
+        estimator.recordRefusedChange();
+        assertThat(estimateDelaySeconds(72, 102)).isZero();
+    }
+
+    @Test
+    void ignoresBackwardStepOfWallClock() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+        wallOffsetSeconds = -60;
+
+        assertThat(estimateDelaySeconds(130, 130)).isZero();
+        assertThat(estimateDelaySeconds(131, 135)).isEqualTo(4);
+    }
+
+    @Test
+    void measuresDelayAfterPauseThatMonotonicClockOmits() {
         assertThat(estimateDelaySeconds(100, 100)).isZero();
         wallOffsetSeconds = 60;
 
-        assertThat(estimateDelaySeconds(130, 130)).isZero();
+        assertThat(estimateDelaySeconds(155, 101)).isEqualTo(6);
+        assertThat(estimateDelaySeconds(162, 102)).isZero();
     }
 
     private long estimateDelaySeconds(long timestampSeconds, long arrivalSeconds) {

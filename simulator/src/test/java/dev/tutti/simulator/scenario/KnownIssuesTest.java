@@ -129,33 +129,6 @@ class KnownIssuesTest {
         assertLateTruncateKeepsWrite(scenario, connectClient(scenario, 0), sendMicros);
     }
 
-    @Test
-    @ExpectedFailure("value written after the client's timeout")
-    void keepsWriteThatPrecedesRetryOfTruncateOnBusyConnection() {
-        var scenario = new Scenario(1, 3, 3);
-        CqlClient client = connectClient(scenario, 0);
-        executeStatement(scenario, client, CREATE_TABLE);
-        long sendMicros = scenario.getTimestamp();
-        scenario.simulation.runFor(Duration.ofSeconds(4));
-        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, SELECT, scenario.getTimestamp()));
-
-        assertLateTruncateKeepsWrite(scenario, client, sendMicros);
-    }
-
-    @Test
-    @ExpectedFailure("value written after the client's timeout")
-    void keepsWriteThatPrecedesRetransmissionOfTruncateToResumedNode() {
-        var scenario = new Scenario(1, 3, 3);
-        CqlClient client = connectClient(scenario, 0);
-        executeStatement(scenario, client, CREATE_TABLE);
-        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, SELECT, scenario.getTimestamp()));
-        pauseWithClocks(scenario, scenario.getNode(0));
-        long sendMicros = scenario.getTimestamp();
-        runWithClockOffset(scenario, 0);
-
-        assertLateTruncateKeepsWrite(scenario, client, sendMicros);
-    }
-
     private static void assertLateTruncateKeepsWrite(Scenario scenario, CqlClient truncatingClient, long sendMicros) {
         CqlClient client = connectClient(scenario, 1);
         executeStatement(scenario, client, INSERT_FIRST);
