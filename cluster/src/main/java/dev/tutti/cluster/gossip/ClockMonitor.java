@@ -51,6 +51,7 @@ public final class ClockMonitor {
     private long tickTimeoutMicros = Long.MAX_VALUE / 2;
     private long lastTickMicros;
     private volatile boolean isOnlyMember;
+    private volatile boolean wasEverTrusted;
     private final StableReading localReading;
 
     /** The sample that peers take of this node. */
@@ -126,6 +127,14 @@ public final class ClockMonitor {
         return Long.MIN_VALUE;
     }
 
+    /** See {@link ClusterClock#getReportedWallMicros}. */
+    long getReportedWallMicros() {
+        long minWallMicros = getMinWallMicros();
+        return minWallMicros == Long.MIN_VALUE && !wasEverTrusted && samples.length <= 1
+                ? getAnnouncedMicros()
+                : minWallMicros;
+    }
+
     /** Returns the possible drift since the latest sample that confirms wallMicros, or else since the oldest one. */
     private long computeMaxDriftMicros(Sample[] peerSamples, long wallMicros, long elapsedMicros) {
         if (peerSamples.length == 0) {
@@ -155,6 +164,9 @@ public final class ClockMonitor {
         tickTimeoutMicros = MAX_TICK_INTERVALS * intervalMicros;
         toleranceMicros = Math.max(maxOffsetMicros, intervalMicros / 2);
         continueDriftBound(elapsedMicros, isPunctual ? tickTimeoutMicros : 0);
+        if (!wasEverTrusted && isTrusted()) {
+            wasEverTrusted = true;
+        }
     }
 
     private void continueDriftBound(long elapsedMicros, long timeoutMicros) {

@@ -99,6 +99,14 @@ public final class ClusterClock {
         return monitor.getMinWallMicros();
     }
 
+    /**
+     * Returns the time by which a peer checks whether it was paused: {@link #getMinWallMicros}, or the unconfirmed time of a
+     * node that has started and has too few peers to be outvoted. Its only peer may be the paused one.
+     */
+    public long getReportedWallMicros() {
+        return monitor.getReportedWallMicros();
+    }
+
     /** The estimate follows the fastest node, so a near wall time caps it. */
     private long getLocalMicros() {
         long estimateMicros = getLocalEstimateMicros();

@@ -172,7 +172,7 @@ public final class ReplicaServer {
                     .writeByte(status.ordinal())
                     .writeVarLong(detail);
             result.writeTo(message);
-            message.writeLong(shard.cluster().getClock().getMinWallMicros());
+            message.writeLong(shard.cluster().getClock().getReportedWallMicros());
             boolean isSent = shard.transport().send(coordinator, type, message);
             message.clear();
             return isSent;

@@ -33,7 +33,7 @@ final class PauseGuard {
     /** The answer to an exchange before minExchangeIndex may be from before a pause. */
     private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long startNanos, long startWallMicros) {}
 
-    /** Returns {@link dev.tutti.cluster.gossip.ClusterClock#getMinWallMicros}. */
+    /** Returns {@link dev.tutti.cluster.gossip.ClusterClock#getReportedWallMicros}. */
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
             new RpcMethod<>("replica.clock", Boolean.class, Long.class);
 
@@ -79,10 +79,10 @@ final class PauseGuard {
                 .register(
                         READ_CLOCK,
                         (_, _) -> CompletableFuture.completedFuture(
-                                shard.cluster().getClock().getMinWallMicros()));
+                                shard.cluster().getClock().getReportedWallMicros()));
     }
 
-    /** Returns whether a peer's trusted time, which is Long.MIN_VALUE if it has none, refutes the local wall clock. */
+    /** Returns whether a peer's reported time, which is Long.MIN_VALUE if it has none, refutes the local wall clock. */
     boolean isClockBehind(long peerMinWallMicros) {
         return peerMinWallMicros > shard.getWallMicros() + maxLagMicros;
     }

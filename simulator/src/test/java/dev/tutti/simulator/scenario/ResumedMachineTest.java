@@ -116,6 +116,26 @@ class ResumedMachineTest {
     }
 
     @Test
+    void learnsOfPauseFromOnlyPeerAfterItsRestart() {
+        requireSuccess(ConsistencyLevel.ALL, UPDATE);
+        requireSuccess(ConsistencyLevel.ALL, "INSERT INTO music.pairs (key, value) VALUES (2, 2) USING TTL 3");
+        scenario.getNode(0).getMachine().killProcess();
+        scenario.getNode(1).getMachine().killProcess();
+        scenario.getNode(1).start();
+        pauseWithClocks(message -> !message.isLocal());
+        scenario.simulation.getNetwork().setDropFilter(_ -> false);
+        scenario.simulation.runFor(Duration.ofMillis(150));
+
+        assertThat(executeStatement(ConsistencyLevel.QUORUM, "SELECT value FROM music.pairs WHERE key = 2")
+                        .values())
+                .isEmpty();
+        CqlResponse response =
+                scenario.simulation.await(client.execute(ConsistencyLevel.ONE, INSERT, scenario.getTimestamp()));
+        scenario.getNode(0).start();
+        requireRefusalWithoutErasure(CompletableFuture.completedFuture(response));
+    }
+
+    @Test
     void namesTimeoutOfTtlWriteThatGetsNoPeerTime() {
         scenario.isolateNode(resumed);
         long startNanos = scenario.simulation.getNowNanos();
