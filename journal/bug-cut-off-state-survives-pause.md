@@ -7,8 +7,10 @@ expiry in the past, and erased 96 of 120 rows.
 
 **Cause.** `PauseGuard` skipped the exchange with a peer while it counted the node as cut off. That state was from before the pause.
 
-**Fix.** Every write with a TTL waits for a peer's time that was asked for after it arrived, even from peers that gossip has as down. Without an answer, only a write that the
-node's own replica can satisfy is sent. The same test then erased 0 of 160 rows, at QUORUM and at ONE.
+**Fix.** Every write with a TTL waits for a peer's time that was asked for after it arrived, even from peers that gossip has as down. Without an answer it is refused.
+The same test then erased 0 of 160 rows, at QUORUM and at ONE.
+
+**Failed attempt.** At first a write at ONE was sent after 1 s without an answer. In a further model-run test, TCP's backoff delayed the answer beyond that in 2 of 22 pauses, and rows were erased.
 
 Reading the code showed three related faults:
 
@@ -18,7 +20,7 @@ Reading the code showed three related faults:
 
 Nodes of b18cc03 cannot report their time. During an upgrade their refusal counts as an answer, once a wait has brought no other.
 
-**Cost.** In a node's first 10 s without a peer, each write with a TTL at ONE takes half of `requests.timeout`; later ones were refused already.
+**Cost.** A node without a peer, such as the survivor of two, now refuses writes with a TTL in its first 10 s too, each after `requests.timeout`.
 If all its requests have a TTL, it answers `Unavailable` after 3 s instead of 2.25 s.
 
 **Open.** Until a peer's first answer, such a node still serves other requests at ONE by its old time. They erase nothing. It cannot tell a resumption from a partition that

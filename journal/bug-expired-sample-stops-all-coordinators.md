@@ -8,7 +8,6 @@
 
 **Fix.** The failure detector already pings such a peer through a third node. That answer now carries the peer's clocks, and counts as its sample. The third node's clock plays no part in it.
 
-**Cost.** Two numbers per indirect ping. In this state the only reachable peer has no trusted time, so a write with a TTL [is refused](bug-cut-off-state-survives-pause.md)
-if it needs that peer, and takes 1 s if not.
+**Cost.** Two numbers per indirect ping. In this state the only reachable peer has no trusted time, so a write with a TTL [is refused](bug-cut-off-state-survives-pause.md).
 
 **Test.** `LivenessTest.outvotesWrongClockAcrossCutLink`.

@@ -51,3 +51,6 @@ the driver's.
 
 Separate machines then showed the same loss *during* the jump: 15 acknowledged writes with a driver's correct timestamp looked an hour
 older than the drop, and only those within a minute of it were refused. That minute now counts from the drop's time by the cluster clock.
+
+The skip an hour after a full stop was also run on three real nodes, after a stop of 45 s and with a grace period of 10 s. Of 35,751 QUORUM writes and deletes,
+each followed by two checked reads, none failed and no read was wrong.

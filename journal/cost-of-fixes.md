@@ -33,7 +33,8 @@ Each bug's file has its cost. These matter most:
 | A process restarts just after another node failed | [It serves about 10 s later](bug-old-disk-with-marker.md) |
 | An acceptor changes its address while another is down | [It waits](bug-copy-votes-beside-original.md) |
 | A node has reached no peer for 10 s | [It refuses the requests that need its clock](bug-cut-off-drifting-clock.md) |
-| Of three nodes, two lose their link and the third has a wrong clock | [None coordinates](bug-stale-clock-samples.md) |
+| Of three nodes, two lose their link and the third has a wrong clock | [All refuse writes with a TTL](bug-expired-sample-stops-all-coordinators.md) |
+| A node reaches no peer | [It refuses writes with a TTL, even at ONE](bug-cut-off-state-survives-pause.md) |
 | A `TRUNCATE` or `DROP` starts over 1.9 s late, and its table is being written | [It is refused](bug-late-truncate.md) |
 | Values of many MiB are repaired on a small heap | [Reads of such values can fail](bug-small-heap-hostile-load.md) |
 | A node stays drained while schemas change | [A Java driver 4 can time out](bug-java-schema-refresh-blocked.md) on its own schema statements: 13 of 40 in one run |

@@ -136,10 +136,7 @@ abstract class Request<T> {
         return startAttempt(table, route, aliveMask, nowNanos);
     }
 
-    /**
-     * Starts over with the verdict. It waits even if this node counts as cut off, which may be from before a pause. Only a
-     * request that needs no peer goes on without an answer.
-     */
+    /** Starts over with the verdict. It waits even if this node counts as cut off, which may be from before a pause. */
     private void awaitClockCheck(Route route) {
         isAwaitingClockCheck = true;
         enforceDeadline();
@@ -148,11 +145,7 @@ abstract class Request<T> {
             switch (verdict) {
                 case BEHIND -> fail(UNTRUSTED_CLOCK);
                 case CONFIRMED -> hasPassedClockCheck = true;
-                case UNANSWERED -> {
-                    hasPassedClockCheck =
-                            route.localSlot != Route.NO_SLOT && route.isSatisfied(consistency, 1 << route.localSlot);
-                    suspectRemoteReplicas(route);
-                }
+                case UNANSWERED -> suspectRemoteReplicas(route);
             }
             retry(CLOCK_CHECK_TIMEOUT);
         });

@@ -146,8 +146,9 @@ class KnownIssuesTest {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = connectClient(scenario, 2);
         executeStatement(scenario, client, CREATE_TABLE);
+        scenario.simulation.await(client.execute(ConsistencyLevel.ALL, INSERT_FIRST + " USING TTL 30"));
         scenario.isolateNode(scenario.getNode(2));
-        scenario.simulation.await(client.execute(ConsistencyLevel.ONE, INSERT_FIRST + " USING TTL 30"));
+        scenario.simulation.await(client.execute(ConsistencyLevel.ONE, SELECT + " WHERE key = 1"));
         pauseWithClocks(scenario, scenario.getNode(2));
         scenario.simulation.getNetwork().heal();
 

@@ -81,19 +81,20 @@ class ResumedMachineTest {
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
-        requireSuccess(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
+        executeStatement(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
         pauseWithClocks(message -> message.getRpcMethod().equals("replica.clock"));
 
         requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
     }
 
-    @Test
-    void keepsRowAfterQuorumTtlWriteOfNodeThatResumesCutOff() {
+    @ParameterizedTest
+    @EnumSource(names = {"ONE", "QUORUM"})
+    void keepsRowAfterTtlWriteOfNodeThatResumesCutOff(ConsistencyLevel consistency) {
         requireSuccess(ConsistencyLevel.ALL, UPDATE);
         scenario.isolateNode(resumed);
         pauseWithClocks();
 
-        requireRefusalWithoutErasure(client.execute(ConsistencyLevel.QUORUM, INSERT, scenario.getTimestamp()));
+        requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
     }
 
     @Test
@@ -206,7 +207,7 @@ class ResumedMachineTest {
     @Test
     void waitsForPeerOnlyOnceWhenCutOff() {
         scenario.isolateNode(resumed);
-        requireSuccess(ConsistencyLevel.ONE, INSERT);
+        requireSuccess(ConsistencyLevel.ONE, SELECT);
         long startNanos = scenario.simulation.getNowNanos();
 
         requireSuccess(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (1)");
@@ -214,6 +215,7 @@ class ResumedMachineTest {
 
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
                 .isLessThan(Duration.ofMillis(50));
+        assertThat(executeStatement(ConsistencyLevel.ONE, INSERT).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
     private void pauseWithClocks() {
