@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
@@ -183,6 +184,12 @@ class ManyRangeTombstonesTest {
             for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
                 if (row.isRegular()) {
                     rows.add(Bytes.getInt(row.copyKey(), 1));
+                } else {
+                    AtomCursor tombstone = new AtomCursor().reset(row);
+                    tombstone.next();
+                    assertThat(tombstone.stamp())
+                            .as("stamp of a returned tombstone")
+                            .isGreaterThan(command.hashedStamp());
                 }
             }
         });
