@@ -7,11 +7,16 @@ import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.time.TimestampGenerator;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.Writer;
+import java.net.InetAddress;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
@@ -29,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class NodeLossRetryTest {
     /** Lets requests reach the paused node. If none has, the test passes without showing anything. */
     private static final Duration PAUSE = Duration.ofSeconds(3);
+
+    private static final int ROW_BYTES = 1_000;
 
     private TestCluster cluster;
     private CqlSession session;
@@ -58,10 +65,7 @@ class NodeLossRetryTest {
         Future<CommandResult> result = startShell("COPY test.events FROM '" + pipe + "' WITH DIALECT = 'rfc4180'");
         try (Writer input = Files.newBufferedWriter(pipe)) {
             input.append("id,position,state\n-1,0,later\n").flush();
-            TestCluster.awaitCondition("the import has prepared its statement")
-                    .until(() -> session.execute("SELECT * FROM test.events WHERE id = -1")
-                                    .one()
-                            != null);
+            awaitFirstRow();
             cluster.signalNode(3, "STOP");
             for (int id = 0; id < keyCount; id++) {
                 input.write(id + ",0,earlier\n" + id + ",0,later\n");
@@ -81,6 +85,32 @@ class NodeLossRetryTest {
                 .extracting(row -> row.getString(0))
                 .hasSize(keyCount + 1)
                 .containsOnly("later");
+    }
+
+    /** After an orderly close, the kernel would go on delivering those writes, perhaps after a later TRUNCATE. */
+    @Test
+    void importResetsConnectionWithAbandonedWrites() throws Exception {
+        Path exportPipe = pipe.resolveSibling("export");
+        CommandResult.runProcess(new ProcessBuilder("mkfifo", exportPipe.toString()))
+                .assertSuccess();
+        Future<CommandResult> result = startShell("COPY test.events FROM '" + pipe
+                + "' WITH DIALECT = 'rfc4180'; COPY test.events TO '" + exportPipe + "'");
+        try (Writer input = Files.newBufferedWriter(pipe)) {
+            input.append("id,position,state\n-1,0,first\n").flush();
+            awaitFirstRow();
+            cluster.signalNode(3, "STOP");
+            for (int id = 0; id < 60; id++) {
+                input.append(id + ",0," + "x".repeat(ROW_BYTES) + "\n").flush();
+            }
+            TestCluster.awaitCondition("the paused node has unread writes").until(this::hasUnreadWrites);
+        }
+        try {
+            TestCluster.awaitCondition("the connection is reset").until(() -> !hasUnreadWrites());
+        } finally {
+            cluster.killNodes(3);
+            Files.readAllBytes(exportPipe);
+        }
+        result.get().assertSuccess("Imported 61 rows");
     }
 
     @Test
@@ -148,6 +178,30 @@ class NodeLossRetryTest {
                                 .setNode(liveNode))
                         .all())
                 .isEmpty();
+    }
+
+    private void awaitFirstRow() {
+        TestCluster.awaitCondition("the import has prepared its statement")
+                .until(() -> session.execute("SELECT * FROM test.events WHERE id = -1")
+                                .one()
+                        != null);
+    }
+
+    /** Returns whether a client socket of node 3 has at least ROW_BYTES in its receive queue. */
+    private boolean hasUnreadWrites() throws IOException {
+        int address = ByteBuffer.wrap(
+                        InetAddress.ofLiteral(cluster.getNode(3).getAddress()).getAddress())
+                .order(ByteOrder.nativeOrder())
+                .getInt();
+        String localEnd = "%08X:%04X".formatted(address, 9042);
+        var lines = new ArrayList<String>();
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            lines.addAll(Files.exists(table) ? Files.readAllLines(table) : List.of());
+        }
+        return lines.stream()
+                .map(line -> line.strip().split(" +", -1))
+                .anyMatch(fields -> fields[1].endsWith(localEnd)
+                        && Long.parseLong(fields[4].substring(fields[4].indexOf(':') + 1), 16) >= ROW_BYTES);
     }
 
     private Future<CommandResult> startShell(String statement) {

@@ -38,11 +38,11 @@ final class CsvImporter {
     private final CopyStatement copy;
     private final PendingWrites pendingWrites;
 
-    CsvImporter(CqlSession session, ConsistencyLevel consistency, CopyStatement copy) {
+    CsvImporter(CqlSession session, ConsistencyLevel consistency, CopyStatement copy, PendingWrites pendingWrites) {
         this.session = session;
         this.consistency = consistency;
         this.copy = copy;
-        pendingWrites = new PendingWrites(session, copy.file());
+        this.pendingWrites = pendingWrites;
     }
 
     /** Returns the number of rows written. */

@@ -2,6 +2,7 @@ package dev.tutti.cli.shell;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.BoundStatement;
 import dev.tutti.cli.support.Errors;
 import dev.tutti.cli.support.Quantities;
@@ -20,8 +21,9 @@ final class PendingWrites {
     private final Path file;
     private final Deque<PendingWrite> writes = new ArrayDeque<>();
     private long acknowledgedRowCount;
+    private boolean hasAbandonedAttempt;
 
-    private record PendingWrite(long lineNumber, BoundStatement statement, CompletableFuture<?> result) {}
+    private record PendingWrite(long lineNumber, BoundStatement statement, CompletableFuture<AsyncResultSet> result) {}
 
     /** A write failed. The message says which rows were written. */
     static final class WriteException extends Exception {
@@ -56,6 +58,11 @@ final class PendingWrites {
         return acknowledgedRowCount;
     }
 
+    /** Returns whether a copy of a write may still be on its way to a node. */
+    boolean hasAbandonedAttempt() {
+        return hasAbandonedAttempt;
+    }
+
     private void awaitWrites(int maxRemainingCount) throws WriteException {
         while (writes.size() > maxRemainingCount) {
             PendingWrite write = writes.remove();
@@ -70,8 +77,9 @@ final class PendingWrites {
 
     private void awaitAcknowledgement(PendingWrite write) {
         try {
-            write.result().join();
+            hasAbandonedAttempt |= write.result().join().getExecutionInfo().getSpeculativeExecutionCount() > 0;
         } catch (CompletionException e) {
+            hasAbandonedAttempt = true;
             if (e.getCause() == null || !Retries.isTransient(e.getCause())) {
                 throw e;
             }

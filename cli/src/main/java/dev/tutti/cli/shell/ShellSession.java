@@ -15,6 +15,7 @@ import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -39,7 +40,15 @@ final class ShellSession implements AutoCloseable {
         session = connector.apply(login, List.of());
     }
 
+    /** Discards the requests that have yet to reach their nodes. The next statement opens a new session. */
+    void resetConnections() {
+        session.forceCloseAsync().toCompletableFuture().join();
+    }
+
     CqlSession getSession() {
+        if (session.isClosed()) {
+            replaceSession();
+        }
         return session;
     }
 
@@ -63,7 +72,8 @@ final class ShellSession implements AutoCloseable {
     Metadata refreshSchema() {
         for (int attempt = 1; ; attempt++) {
             try {
-                return session.refreshSchemaAsync()
+                return getSession()
+                        .refreshSchemaAsync()
                         .toCompletableFuture()
                         .orTimeout(REFRESH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join();
@@ -82,11 +92,21 @@ final class ShellSession implements AutoCloseable {
                 session.getMetadata().getNodes().values().stream()
                         .map(Node::getEndPoint)
                         .toList());
+        if (replacement.getMetadata().getNodes().keySet().stream().noneMatch(this::isKnownHostId)) {
+            replacement.close();
+            throw new CommandException("cannot reconnect: another cluster answers at the address of a known node");
+        }
         try (CqlSession previous = session) {
             session = replacement;
             hasFailedRefresh = false;
             previous.getKeyspace().ifPresent(this::restoreKeyspace);
         }
+    }
+
+    /** The ids of alias rows, whose upper half is zero, are the same in every cluster. */
+    private boolean isKnownHostId(UUID hostId) {
+        return hostId.getMostSignificantBits() != 0
+                && session.getMetadata().getNodes().containsKey(hostId);
     }
 
     private void restoreKeyspace(CqlIdentifier keyspace) {

@@ -118,8 +118,16 @@ final class StatementRunner {
         CqlSession session = shell.getSession();
         SchemaCheck.checkColumnsAreKnown(session, consistency, copy);
         if (copy.isImport()) {
-            long rowCount = new CsvImporter(session, consistency, copy).importRows();
-            errorOutput.println("Imported " + Quantities.formatCount(rowCount, "row") + " from " + copy.file() + ".");
+            var writes = new PendingWrites(session, copy.file());
+            try {
+                long rowCount = new CsvImporter(session, consistency, copy, writes).importRows();
+                errorOutput.println(
+                        "Imported " + Quantities.formatCount(rowCount, "row") + " from " + copy.file() + ".");
+            } finally {
+                if (writes.hasAbandonedAttempt()) {
+                    shell.resetConnections();
+                }
+            }
         } else {
             long rowCount = CsvExporter.exportRows(session, consistency, copy);
             errorOutput.println("Exported " + Quantities.formatCount(rowCount, "row") + " to " + copy.file() + ".");

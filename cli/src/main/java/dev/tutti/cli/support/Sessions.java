@@ -52,6 +52,8 @@ public final class Sessions {
                         .withBoolean(DefaultDriverOption.REQUEST_WARN_IF_SET_KEYSPACE, false)
                         .withBoolean(DefaultDriverOption.REQUEST_LOG_WARNINGS, false)
                         .withBoolean(DefaultDriverOption.CONNECTION_WARN_INIT_ERROR, false)
+                        // The kernel would otherwise retransmit abandoned writes after the connection is closed.
+                        .withInt(DefaultDriverOption.SOCKET_LINGER_INTERVAL, 0)
                         .withInt(DefaultDriverOption.NETTY_IO_SHUTDOWN_QUIET_PERIOD, 0)
                         .withInt(DefaultDriverOption.NETTY_ADMIN_SHUTDOWN_QUIET_PERIOD, 0)
                         .startProfile(SPECULATIVE_PROFILE)

@@ -85,7 +85,13 @@ class SchemaCheckTest {
         var result = createStub(ResultSet.class, Map.of("getColumnDefinitions", columns));
         return createStub(
                 CqlSession.class,
-                Map.of("refreshSchemaAsync", CompletableFuture.completedFuture(schema), "execute", result));
+                Map.of(
+                        "refreshSchemaAsync",
+                        CompletableFuture.completedFuture(schema),
+                        "execute",
+                        result,
+                        "isClosed",
+                        false));
     }
 
     private static <T> T createStub(Class<T> type, Map<String, Object> resultsByMethodName) {
