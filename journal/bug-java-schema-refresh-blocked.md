@@ -29,4 +29,4 @@ Moving the connection of Java 4.9 made it replace its control connection every s
 **Still open.** No server can keep the connection through a crash, a network fault or the stop of the last node, and no message clears the driver's state. A b18cc03 node that is stopped
 for its upgrade still closes the connection at once. Before 4.15, the session's own statement in the first second of a drain can still block it. A new session works.
 
-**Tests.** In `TopologyEventTest`: `movesJavaControlConnectionAndPostponesTheSchemaRefreshBeforeClosing` and the four before it. `DriverKnownIssuesTest` shows the open case.
+**Tests.** In `TopologyEventTest`: `movesJavaControlConnectionAndPostponesTheSchemaRefreshBeforeClosing` and the six before it. `DriverKnownIssuesTest` shows the open case.

@@ -18,7 +18,7 @@ with a boundary behind those rows. The same reads took 0.9 to 1.2 s.
 the newest one over its first key supersedes, as in a queue. Each part costs three passes over the header.
 
 Three nodes with 1 GiB got 60 MB of tombstones while one was paused; one run each. With the default timeout, all 8 reads succeeded, in up to 5.3 s. With a timeout of 20 s, which keeps tombstones
-in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](bug-torn-large-response.md): `RowDigest` expects the newest tombstone in the first part, so one in a later part counts as a write. That is open, and has no test.
+in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](bug-torn-large-response.md): `RowDigest` expects the newest tombstone in the first part, so one in a later part counts as a write. That is open; `RowDigestKnownIssuesTest.reportsNoChangeForNewerRangeTombstoneInLaterResult` shows it.
 That can now also fail a read with over 8 MiB of unrepaired tombstones beside more repaired ones than the limit, which used to be one result.
 
 **Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it

@@ -310,9 +310,10 @@ class TopologyEventTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"4.9.0", "4.19.4"})
-    void keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent(String driverVersion) {
-        announceStatus(NodeStatus.DOWN, 2, 3, 4);
+    @CsvSource({"4.9.0, SERVING", "4.9.0, DOWN", "4.19.4, DOWN"})
+    void keepsJavaControlConnectionUntilTheSchemaRefreshThatFollowsAnEvent(
+            String driverVersion, NodeStatus peerStatus) {
+        announceStatus(peerStatus, 2, 3, 4);
         TestClient control = registerForSchemaEvents(driverVersion);
         assertThat(control.getConnection().isExpectedToLeave()).isFalse();
 
@@ -329,21 +330,44 @@ class TopologyEventTest {
         assertThat(control.getConnection().isExpectedToLeave()).isFalse();
     }
 
-    @Test
-    void lastNodeClosesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent() {
-        TestClient control = registerForSchemaEvents("4.19.4");
+    /** The server's ConnectionDrain closes a connection that does not move, once isExpectedToLeave is false. */
+    @ParameterizedTest
+    @CsvSource({"4.9.0, 1", "4.9.0, 4", "4.19.4, 4"})
+    void drainingNodeReleasesJavaControlConnectionInsteadOfSendingAnotherSchemaEvent(
+            String driverVersion, int drainingNodeCount) {
+        TestClient control = registerForSchemaEvents(driverVersion);
         client.run(CREATE_KEYSPACE.formatted(2));
-        IntStream.rangeClosed(1, 4)
+        IntStream.rangeClosed(1, drainingNodeCount)
                 .forEach(number -> node.cluster.announceStatus(getNodeId(number), NodeStatus.DRAINING));
 
         client.run(CREATE_TABLE);
 
         assertThat(control.receiveAll()).singleElement().isInstanceOf(SchemaChangeEvent.class);
+        assertThat(control.isClosed()).isFalse();
         assertThat(control.getConnection().isExpectedToLeave()).isTrue();
         node.simulation.runFor(Duration.ofMillis(1_100));
         assertThat(control.getConnection().isExpectedToLeave())
                 .as("after the refresh timeout")
                 .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"4.15.0", "4.19.4"})
+    void drainingNodeClosesJavaControlConnectionWithPendingSchemaRefresh(String driverVersion) {
+        TestClient control = registerForSchemaEvents(driverVersion);
+        client.run(CREATE_KEYSPACE.formatted(2));
+        node.cluster.announceStatus(getNodeId(1), NodeStatus.DRAINING);
+
+        client.run(CREATE_TABLE);
+        node.simulation.runFor(Duration.ofMillis(200));
+
+        // The schema event is repeated once for each node event, which postpones the refresh past the move.
+        assertThat(receiveEvents(control))
+                .containsExactly(
+                        "CREATED wide", "REMOVED_NODE /10.0.0.1:9042", UNKNOWN_NODE_UP, "CREATED wide", "CREATED wide");
+        assertThat(control.isClosed()).isFalse();
+        node.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(control.isClosed()).as("after the refresh timeout").isTrue();
     }
 
     @Test
