@@ -14,4 +14,5 @@ which needs no login, would separate them; it was not tried.
 
 **Cost.** A refusal takes one more request.
 
-**Test.** `RemoveNodeCommandTest.removesNodeWhoseAddressBelongsToAnotherCluster`.
+**Test.** `RemoveNodeCommandTest.removesNodeWhoseAddressBelongsToAnotherCluster`. `removesNodeWhoseAddressBelongsToClusterWithAnotherPassword` shows the open case.
+A fix must also add the host id to the readiness response of its mock.

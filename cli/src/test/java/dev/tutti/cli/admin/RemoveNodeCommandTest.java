@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tutti.cli.TuttiCommand;
+import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminJson;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -26,11 +28,13 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(30)
 class RemoveNodeCommandTest {
     private static final String ADDRESS = "127.0.0.1";
+    private static final String LOGIN_ERROR = "log in as admin or monitor";
 
     private final StringWriter output = new StringWriter();
     private final List<String> requestedPaths = new CopyOnWriteArrayList<>();
     private boolean isUpInStatus;
     private boolean isAddressReused;
+    private boolean hasNodeOtherPassword;
 
     @Test
     void removesNodeWhoseAddressBelongsToAnotherCluster() throws IOException {
@@ -63,6 +67,21 @@ class RemoveNodeCommandTest {
         assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
     }
 
+    @Nested
+    class RemoveNodeKnownIssuesTest {
+        @Test
+        @ExpectedFailure(LOGIN_ERROR)
+        void removesNodeWhoseAddressBelongsToClusterWithAnotherPassword() throws IOException {
+            isAddressReused = true;
+            hasNodeOtherPassword = true;
+
+            int exitCode = runCommand(HttpURLConnection.HTTP_OK);
+
+            assertThat(exitCode).as("exit code with output: %s", output).isZero();
+            assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
+        }
+    }
+
     private int runCommand(int readinessCode) throws IOException {
         HttpServer server =
                 HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(ADDRESS), 0), 0, "/", exchange -> {
@@ -70,9 +89,13 @@ class RemoveNodeCommandTest {
                     requestedPaths.add(path);
                     byte[] body =
                             AdminJson.encode(path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : Map.of());
-                    exchange.sendResponseHeaders(
-                            path.equals(AdminClient.READINESS_PATH) ? readinessCode : HttpURLConnection.HTTP_OK,
-                            body.length);
+                    int statusCode =
+                            path.equals(AdminClient.READINESS_PATH) ? readinessCode : HttpURLConnection.HTTP_OK;
+                    if (hasNodeOtherPassword && path.equals(AdminEndpoint.STATUS.path()) && isRequestForNode()) {
+                        statusCode = HttpURLConnection.HTTP_UNAUTHORIZED;
+                        body = AdminJson.encode(new AdminEndpoint.Failure(LOGIN_ERROR));
+                    }
+                    exchange.sendResponseHeaders(statusCode, body.length);
                     exchange.getResponseBody().write(body);
                     exchange.close();
                 });
@@ -93,6 +116,12 @@ class RemoveNodeCommandTest {
         } finally {
             server.stop(0);
         }
+    }
+
+    /** Returns whether the command has checked the node's readiness, and has yet to request the removal at --host. */
+    private boolean isRequestForNode() {
+        return requestedPaths.contains(AdminClient.READINESS_PATH)
+                && !requestedPaths.contains(AdminEndpoint.REMOVE_NODE.path());
     }
 
     private ClusterStatus createStatus() {
