@@ -13,4 +13,4 @@ whatever its timestamp. Refusing earlier timestamps would fail the first writes 
 
 **Cost.** One more login after such an import.
 
-**Test.** `NodeLossRetryTest.importResetsConnectionWithAbandonedWrites`.
+**Test.** `NodeLossRetryTest.importResetsConnectionWithAbandonedWrites`. `KnownIssuesTest.ignoresRepeatOfWriteFromBeforeTruncate`, an expected failure, shows what remains.

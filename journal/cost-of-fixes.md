@@ -37,7 +37,7 @@ Each bug's file has its cost. These matter most:
 | A node reaches no peer | [It refuses writes with a TTL, even at ONE](bug-cut-off-state-survives-pause.md) |
 | A `TRUNCATE` or `DROP` starts over 1.9 s late, and its table is being written | [It is refused](bug-late-truncate.md) |
 | Values of many MiB are repaired on a small heap | [Reads of such values can fail](bug-small-heap-hostile-load.md) |
-| A node stays drained while schemas change | [A Java driver 4 can time out](bug-java-schema-refresh-blocked.md) on its own schema statements: 13 of 40 in one run |
+| A node has lost both copies in `cluster/metadata` | [It starts only once the other acceptors answer](bug-stale-seed-discards-ranges.md) |
 | The other replicas are rebuilding or unconfirmed | [`remove-node` is refused](bug-remove-node-counts-empty-replica.md) |
 | A majority of the acceptors is down | [Snapshots and restores are refused](bug-snapshot-stale-schema.md) |
 | A sector of the unflushed log is unreadable | [The node does not start](bug-read-error-deletes-files.md) |

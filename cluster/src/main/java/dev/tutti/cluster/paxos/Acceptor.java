@@ -140,6 +140,18 @@ public final class Acceptor {
         if (request.acceptorId() != context.localNodeId()) {
             return MemberContext.refuse("the node has nodeId=" + context.localNodeId());
         }
+        long headEpoch = context.log().getHeadEpoch();
+        // A full disk delays the head indefinitely. An acceptor needs no write to report that it has not voted.
+        if (request.ballot() == null
+                && headEpoch > context.getMetadata().getEpoch()
+                && vote.epoch() < request.epoch()) {
+            return CompletableFuture.completedFuture(new VoteResponse(
+                    context.localNodeId(),
+                    headEpoch,
+                    false,
+                    fence.isFenced(request.epoch()),
+                    Vote.createEmpty(request.epoch())));
+        }
         return fetcher.fetchEpoch(request.epoch() - 1, sender.address()).thenCompose(_ -> castVote(request));
     }
 

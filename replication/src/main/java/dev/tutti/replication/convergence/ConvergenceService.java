@@ -300,7 +300,7 @@ public final class ConvergenceService implements Convergence {
                 readiness.getRebuiltRangeCount(),
                 auditor.getAuditedRangeCount(),
                 auditor.getLostRowCount());
-        return new StatusReporter(context, table, pulls, disk.getMarkerChecks())
+        return new StatusReporter(context, table, pulls, disk.getMarkerChecks(), readiness)
                 .createStatus(updater.getLag(), counters);
     }
 

@@ -9,6 +9,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.UnavailableRanges;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.recovery.MarkerChecks;
+import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -23,7 +24,12 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /** Describes a shard's convergence state for operators. Confined to the shard's event loop. */
-record StatusReporter(ConvergenceContext context, ReplicaTable table, PullScheduler pulls, MarkerChecks markerChecks) {
+record StatusReporter(
+        ConvergenceContext context,
+        ReplicaTable table,
+        PullScheduler pulls,
+        MarkerChecks markerChecks,
+        ReadinessTracker readiness) {
     ConvergenceStatus createStatus(LagTally lag, Counters counters) {
         // A node that has reached no peer since its start has no cluster time, and would report a lag of zero.
         long nowMicros = context.sealClock().isSet()
@@ -162,7 +168,7 @@ record StatusReporter(ConvergenceContext context, ReplicaTable table, PullSchedu
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
                         + replica.getRebuildCause();
         };
-        if (table.isAwaitingEpochConfirmation(replica)) {
+        if (readiness.mayBeInObsoleteReplicaSet(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
         }
         if (replica.getState() == ReplicaState.UNCONFIRMED && context.storage().isDiskFull()) {

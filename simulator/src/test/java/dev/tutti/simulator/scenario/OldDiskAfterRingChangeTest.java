@@ -8,6 +8,7 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.core.simulation.SimulatedNetwork;
+import dev.tutti.replication.DataNode;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.simulator.Layouts;
@@ -75,6 +76,32 @@ class OldDiskAfterRingChangeTest {
         scenario.getNode(0).start();
         scenario.getNode(2).start();
         scenario.converge();
+    }
+
+    @Test
+    void confirmsOnlyCopiesBesideAcceptorThatCannotStoreTheEpoch() {
+        var scenario = new Scenario(1, 3, 1);
+        SimulatedNode rebooted = scenario.getNode(1);
+        scenario.getNode(2).getMachine().getDisk().setCapacityBytes(0);
+        SchemaChange change = scenario.cluster.createTableChange("later");
+        scenario.simulation.await(rebooted.call(node -> node.getCluster().propose(change)));
+
+        scenario.restart(rebooted);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(listUnreadyRanges(scenario, rebooted)).isEmpty();
+    }
+
+    @Test
+    void reportsThatOnlyCopiesWaitForAcceptors() {
+        var scenario = new Scenario(1, 3, 1);
+        SimulatedNode rebooted = scenario.getNode(1);
+        scenario.getNode(2).getMachine().losePower();
+
+        scenario.restart(rebooted);
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(listUnreadyRanges(scenario, rebooted).toString()).contains("metadata acceptors");
     }
 
     /** The image has the disk's id, by which the seeds admit it again. Rounds are paused, so no peer reveals its age. */
@@ -172,6 +199,12 @@ class OldDiskAfterRingChangeTest {
         scenario.converge();
 
         keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
+    }
+
+    private static List<?> listUnreadyRanges(Scenario scenario, SimulatedNode node) {
+        return scenario.simulation.await(node.call(DataNode::getStatus)).stream()
+                .flatMap(status -> status.convergence().unreadyRanges().stream())
+                .toList();
     }
 
     private static void exchangeNode(Scenario scenario, SimulatedNode departing) {
