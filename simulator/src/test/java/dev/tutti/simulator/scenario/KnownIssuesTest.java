@@ -174,6 +174,28 @@ class KnownIssuesTest {
         assertLateTruncateKeepsWrite(scenario, connectClient(scenario, 0), sendMicros);
     }
 
+    @Test
+    @ExpectedFailure("value written after the client's timeout")
+    void keepsWriteThatFollowsTimeoutOfRetryWithNewTimestamp() {
+        var scenario = new Scenario(1, 3, 3);
+        CqlClient client = connectClient(scenario, 0);
+        CqlClient nextHost = connectClient(scenario, 1);
+        executeStatement(scenario, nextHost, CREATE_TABLE);
+        scenario.getNode(2).getProcess().pause();
+        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs"));
+        var retry = nextHost.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
+        // The timeout, which began with the first attempt, ends during the second.
+        scenario.simulation.runFor(Duration.ofMillis(200));
+        executeStatement(scenario, client, INSERT_FIRST);
+
+        scenario.getNode(2).getProcess().resume();
+        scenario.simulation.await(retry);
+
+        assertThat(executeStatement(scenario, client, SELECT))
+                .as("value written after the client's timeout")
+                .containsExactly(1);
+    }
+
     private static void assertLateTruncateKeepsWrite(Scenario scenario, CqlClient truncatingClient, long sendMicros) {
         CqlClient client = connectClient(scenario, 1);
         executeStatement(scenario, client, INSERT_FIRST);
