@@ -13,5 +13,5 @@ The refusal is unchanged.
 
 **Cost.** None.
 
-**Test.** No test checks either text, so none fails without the fix. `MetadataRecoveryTest.changesSchemaAndReplacesNodesAfterTheOverride`, which is older, follows the advised steps:
-`recover-metadata`, and then `--replace` for both lost nodes. It does not try `remove-node`.
+**Test.** `MetadataRecoveryTest.changesSchemaAndReplacesNodesAfterTheOverride` requires the command's new advice, the refusal of `remove-node` that the runbook states,
+and the recovery by `--replace`. No test reads the runbook's text.

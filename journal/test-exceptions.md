@@ -6,7 +6,7 @@ A model that had not written these tests went through each check that had been d
 |---|---|
 | The simulator excused an unnoticed old disk | Only `--profile TIMED_PROOFS` still does, where it is the stated cost of `trust_timed_disk_proofs` |
 | Seeds drew only restores that could be detected, and CI never ran `OLD_DISKS` | Every restore of one disk is drawn, with its marker too, and CI runs 150 seeds of the profile |
-| CQL statements ran only at QUORUM, mostly with `cql.allow_changes_with_silent_nodes` | A third now run at ONE, and half of the seeds use the default. Without the warning of a change that a member missed, seed 331 failed |
+| CQL statements ran only at QUORUM, mostly with `cql.allow_changes_with_silent_nodes` | Further statements now run at ONE, and half of the seeds use the default. Without the warning of a change that a member missed, seed 331 failed |
 | A read at ALL may miss a write at ONE after the loss of a copy; no seed loses two copies | Both are outside the promises |
 | Two safeguard removals no longer applied to the code | Corrected. CI now checks that every removal applies |
 | Two of three killed processes answer and vote | Restored in `DiskFaultTest` |
@@ -22,6 +22,19 @@ A model that had not written these tests went through each check that had been d
 | `RestoreDuringUpgradeTest` checked the suffix only after the comment had been replaced | It also checks it at the completion, and runs the upgrade without a replacement |
 | `TopologyEventTest` accepted any `UP` events on a new connection, or none | It requires one for each serving node |
 | `LostAcceptorTest` removed the acceptor only with timed proofs | It runs under the default too |
+
+## Checks that the fixes had loosened
+
+| Check | Now |
+|---|---|
+| Under `TIMED_PROOFS`, `CopyLossFaults` excused every unwitnessed block-level image, even one that the marker reveals | As in b18cc03, only an image across a reboot is excused. Half of the restores behind a partition are such images, which b18cc03 never drew, so CI runs 100 seeds instead of 50 |
+| In `StatementWorkload`, statements at ONE replaced a third of those at QUORUM, and only 4 reads in 9 were QUORUM reads of QUORUM writes | The QUORUM statements have the rate and the keys of b18cc03. Those at ONE and ALL are additional |
+| `keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne` got a keyspace | Kept. b18cc03 had no such test, and stopped every founder. Without a keyspace, the test's steps are those of a seed that loses its disk and then admits a node, so it required [a second cluster to be served](bug-second-cluster-before-probe.md). `stopsFounderOfClusterWithoutKeyspaceOnlyWhileNodeOfOlderClusterRuns` keeps those steps and requires the stop |
+| `SendTimeEstimatorTest`, which is newer than b18cc03, lost two inputs that had to show no delay: a timestamp 99 s below the previous one, and a forward step of the wall clock | Those expectations were wrong: the inputs equal [a driver's retry](bug-truncate-retry-on-busy-connection.md) and [a request that waited through a pause](bug-truncate-retransmitted-after-pause.md), which deleted writes. Both are back, with the exact delay, and must show none after one refusal |
+| `TopologyEventTest` no longer required a draining node to close a control connection that cannot move | The server closes it, which the `cql` module cannot observe. The test requires both conditions of `ConnectionDrain`, and `ClientListenerTest.closesDrainingConnectionOnceItIsNoLongerExpectedToLeave` requires that they close a real socket |
+| `ResumedMachineTest` ignored the result of the write that cuts its node off | It requires the refusal, and that the node then counts as cut off |
+
+Without the fix of a0a9c39e, `keepsRowAfterTtlWriteOfNodeThatResumesCutOff` loses its row at ONE, and `waitsForPeerOnlyOnceWhenCutOff` fails too.
 
 ## Safeguards whose removal went unnoticed
 

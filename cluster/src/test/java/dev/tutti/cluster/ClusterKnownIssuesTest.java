@@ -39,6 +39,42 @@ class ClusterKnownIssuesTest {
                 .isDone();
     }
 
+    @Test
+    @ExpectedFailure("termination of the replaced node")
+    void stopsNodeThatWasReplacedWhileCutOff() {
+        Node replaced = cluster.get(2);
+        Node replacement = cluster.addNode(replaced.rack);
+        cluster.isolate(List.of(replaced));
+
+        replacement.start(cluster.getSeeds(), replaced.getAddress());
+        assertThat(replacement.getId()).isEqualTo(replaced.getId());
+        cluster.runForSeconds(60);
+
+        assertThat(replaced.getService().getTermination())
+                .as("termination of the replaced node")
+                .isDone();
+    }
+
+    @Test
+    @ExpectedFailure("termination of the second founder")
+    void stopsSecondClusterWithKeyspaceOnceMajorityOfFirstReachesIt() {
+        Node seed = cluster.get(0);
+        seed.propose(TestMetadata.createKeyspace("music", 3));
+        Node joiner = cluster.addNode("rack1");
+        cluster.isolate(List.of(seed, joiner));
+        startWithEmptyDisk(seed);
+        joiner.start(List.of(seed.getAddress()), null).getService();
+        assertThat(seed.propose(TestMetadata.createKeyspace("music", 2)).getNodes())
+                .hasSize(2);
+
+        cluster.simulation.getNetwork().heal();
+        cluster.runForSeconds(60);
+
+        assertThat(seed.getService().getTermination())
+                .as("termination of the second founder")
+                .isDone();
+    }
+
     private static void startWithEmptyDisk(Node seed) {
         seed.machine.losePower();
         seed.machine.getDisk().erase();

@@ -349,6 +349,8 @@ class TopologyEventTest {
         assertThat(control.getConnection().isExpectedToLeave())
                 .as("after the refresh timeout")
                 .isFalse();
+        assertThat(control.getConnection().getInFlightCount()).isZero();
+        assertThat(control.receiveAll()).as("events after the refresh timeout").isEmpty();
     }
 
     @ParameterizedTest

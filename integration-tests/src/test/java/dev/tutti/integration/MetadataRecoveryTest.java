@@ -24,7 +24,9 @@ class MetadataRecoveryTest {
             cluster.runCql("ALTER TABLE test.pairs ADD note text").assertFailure();
             table.assertRows(1, ConsistencyLevel.ONE);
 
-            cluster.runCommand(1, "recover-metadata").assertSuccess();
+            cluster.runCommand(1, "recover-metadata").assertSuccess("Now replace the lost nodes");
+            cluster.runCommand(1, "remove-node", cluster.getNode(2).getAddress())
+                    .assertFailure("is below requiredCount=2", "--replace");
             cluster.getNode(2).launch("--replace");
             cluster.getNode(3).launch("--replace");
             cluster.waitUntilHealthy(3);

@@ -16,12 +16,14 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
+import dev.tutti.core.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +133,28 @@ class ManyRangeTombstonesTest {
             var command = new ReadCommand(KEY, List.of(RowSlice.ALL), isReversed, Integer.MAX_VALUE, 0);
             assertThat(readRows(large, command)).containsExactly(deleteCount);
             assertThat(readDeletionTimes(large, command, deleteCount)).containsOnly(1 + deleteCount);
+        }
+    }
+
+    /** The open bugs of range tombstones that README.md lists. */
+    @Nested
+    class RangeTombstoneKnownIssuesTest {
+        /** Each delete ends before all earlier ones, so none supersedes another. Together they exceed the largest result. */
+        @Test
+        @ExpectedFailure("size of the refused result")
+        void readsKeyUnderManyUnrepairedRangeTombstones() {
+            var large = new EngineFixture(1, EngineFixture.createManualFlushSettings());
+            int deleteCount = 1_100;
+            for (int index = 0; index < deleteCount; index++) {
+                var slice =
+                        new RowSlice(RowSlice.ALL.start(), Arrays.copyOf(createLongKey(deleteCount - index), 62_000));
+                large.write(TestMutations.createDelete(KEY, RowKeys.createRangeTombstoneKey(slice), 2 + index));
+            }
+
+            assertThat(large.await(large.startRead(EngineFixture.createFullRead(KEY)))
+                            .oversizeBytes())
+                    .as("size of the refused result")
+                    .isZero();
         }
     }
 

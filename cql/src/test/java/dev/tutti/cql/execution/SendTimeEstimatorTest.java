@@ -79,6 +79,27 @@ class SendTimeEstimatorTest implements Clock {
         assertThat(estimateDelaySeconds(72, 102)).isZero();
     }
 
+    /** Until the refusal, the input equals that of a retry, which keeps the timestamp of its first attempt. */
+    @Test
+    void ignoresChosenTimestampWithinRetryAgeAfterOneRefusal() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+
+        assertThat(estimateDelaySeconds(1, 130)).isEqualTo(129);
+        estimator.recordRefusedChange();
+        assertThat(estimateDelaySeconds(1, 130)).isZero();
+    }
+
+    /** Until the refusal, the input equals that of a request that waited through a pause of 60 s with stopped clocks. */
+    @Test
+    void ignoresForwardStepOfWallClockAfterOneRefusal() {
+        assertThat(estimateDelaySeconds(100, 100)).isZero();
+        wallOffsetSeconds = 60;
+
+        assertThat(estimateDelaySeconds(130, 130)).isEqualTo(60);
+        estimator.recordRefusedChange();
+        assertThat(estimateDelaySeconds(131, 131)).isZero();
+    }
+
     @Test
     void ignoresBackwardStepOfWallClock() {
         assertThat(estimateDelaySeconds(100, 100)).isZero();

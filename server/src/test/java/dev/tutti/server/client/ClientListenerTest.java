@@ -52,6 +52,7 @@ class ClientListenerTest {
     private static final class EchoService implements CqlService {
         final List<Integer> shardIndexes = new CopyOnWriteArrayList<>();
         final AtomicLong receivedBytes = new AtomicLong();
+        volatile boolean isExpectedToLeave;
 
         @Override
         public CqlConnection openConnection(int shardIndex, ClientChannel channel) {
@@ -86,7 +87,7 @@ class ClientListenerTest {
 
                 @Override
                 public boolean isExpectedToLeave() {
-                    return false;
+                    return isExpectedToLeave;
                 }
 
                 @Override
@@ -189,6 +190,25 @@ class ClientListenerTest {
 
         assertThat(TestNetwork.readUntilClosed(oldest)).isEmpty();
         assertEchoes(ready);
+    }
+
+    @Test
+    void closesDrainingConnectionOnceItIsNoLongerExpectedToLeave() throws Exception {
+        listen(LONG_TIMEOUT_NANOS, LONG_TIMEOUT_NANOS);
+        service.isExpectedToLeave = true;
+        Socket socket = connect();
+        assertEchoes(socket);
+        listener.continueDraining();
+        // A connection that is due closes after a response, so only a second request shows that it stayed open.
+        assertEchoes(socket);
+        assertEchoes(socket);
+
+        service.isExpectedToLeave = false;
+        // This exceeds ConnectionDrain.PAUSE_NANOS.
+        Thread.sleep(100);
+        listener.continueDraining();
+
+        assertThat(TestNetwork.readUntilClosed(socket)).isEmpty();
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.server.TestNetwork;
 import dev.tutti.server.config.InternodeSettings;
 import dev.tutti.server.config.SecuritySettings;
@@ -28,7 +29,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -320,6 +323,26 @@ class InternodeNetworkTest {
         assertRefused(
                 startNode(FIRST_ADDRESS, credentials.getFirst().directory()),
                 startNode(SECOND_ADDRESS, credentials.getLast().directory()));
+    }
+
+    /** The open bugs of messages between nodes that README.md lists. */
+    @Nested
+    class InternodeKnownIssuesTest {
+        @Test
+        @ExpectedFailure("bytes reserved for the received message")
+        void reservesLargeMessageFromPeer() throws IOException {
+            TestNode first = startNode(FIRST_ADDRESS);
+            CompletableFuture<Long> reservedBytes =
+                    startNode(SECOND_ADDRESS).measureReservedBytesAtNextRequest(SECOND.shard());
+            var payload = new byte[8 << 20];
+
+            assertThat(first.send(0, SECOND, payload)).isTrue();
+            waitUntil(reservedBytes::isDone);
+
+            assertThat(reservedBytes.join())
+                    .as("bytes reserved for the received message")
+                    .isGreaterThanOrEqualTo(payload.length);
+        }
     }
 
     private TestNode startNode(String address) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tutti.server.internode;
 
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.core.runtime.Transport;
@@ -11,6 +12,7 @@ import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.security.Tls;
 import dev.tutti.server.tuning.ProcessorAffinity;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -44,6 +46,20 @@ final class TestNode implements AutoCloseable {
                                 .send(target, MessageType.READ_REQUEST, new ByteWriter().writeSizedBytes(payload)),
                         getLoop(shard))
                 .join();
+    }
+
+    /** Replaces the shard's request handler by one that sums the reservations of all memory pools. */
+    CompletableFuture<Long> measureReservedBytesAtNextRequest(int shard) {
+        var reservedBytes = new CompletableFuture<Long>();
+        NettyEventLoop loop = getLoop(shard);
+        Runnable measurement = () -> reservedBytes.complete(Arrays.stream(MemoryPool.values())
+                .mapToLong(loop.getMemory()::getReservedBytes)
+                .sum());
+        Transport transport = network.getTransport(shard);
+        CompletableFuture.runAsync(
+                        () -> transport.setHandler(MessageType.READ_REQUEST, (_, _) -> measurement.run()), loop)
+                .join();
+        return reservedBytes;
     }
 
     void setThreadCount(int threadCount) {

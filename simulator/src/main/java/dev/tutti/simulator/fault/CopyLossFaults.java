@@ -231,7 +231,8 @@ final class CopyLossFaults {
 
     /**
      * Restores by files or by blocks, with or without a reboot. Half of the restores leave no local evidence. If
-     * {@link MarkerRestore} allows, half of the others restore the marker too.
+     * {@link MarkerRestore} allows, half of the others restore the marker too. With trust_timed_disk_proofs, the checker
+     * excuses only restores of the first half.
      */
     private void restoreImage(Backup backup) {
         boolean isUntraceable = random.nextBoolean();
@@ -240,11 +241,13 @@ final class CopyLossFaults {
         }
         boolean isReboot = isUntraceable || random.nextBoolean();
         boolean isBlockLevel = isUntraceable || random.nextBoolean();
-        // A power loss can still erase the marker before the next start has recorded its verdict.
-        if (cluster.getLayout().settings().cluster().trustsTimedDiskProofs()
-                && isBlockLevel
-                && !isWitnessedByAllPeers(backup)) {
-            cluster.getUnnoticedOldDisk().recordRestore(backup.node(), backup.creationNanos());
+        if (cluster.getLayout().settings().cluster().trustsTimedDiskProofs() && !isWitnessedByAllPeers(backup)) {
+            if (isUntraceable) {
+                cluster.getUnnoticedOldDisk().recordRestore(backup.node(), backup.creationNanos());
+            } else if (isReboot || !backup.node().isServing()) {
+                // The marker is or may be erased, so only a copy of the files is detectable.
+                isBlockLevel = false;
+            }
         }
         restoreDisk(backup, isReboot, isBlockLevel);
     }

@@ -12,6 +12,7 @@ import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.model.Rollback;
 import dev.tutti.simulator.statement.SchemaHistory.Version;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,7 @@ public final class StatementWorkload {
     private final FrontEnds frontEnds;
     private final SchemaHistory history = new SchemaHistory();
     private final Map<ClientKey, CqlClient> clients = new HashMap<>();
-    private final List<Write> acknowledgedWrites = new ArrayList<>();
+    private final Map<ConsistencyLevel, List<Write>> acknowledgedWrites = new EnumMap<>(ConsistencyLevel.class);
     private int nextKey;
     private int pendingCount;
     private boolean isRunning;
@@ -75,7 +76,8 @@ public final class StatementWorkload {
         isRunning = true;
         history.recordEpoch(cluster.getLatestMetadata());
         cluster.addMetadataObserver(history::recordEpoch);
-        repeat(MEAN_STATEMENT_INTERVAL_NANOS, this::sendStatement);
+        repeat(MEAN_STATEMENT_INTERVAL_NANOS, node -> sendStatement(node, ConsistencyLevel.QUORUM));
+        repeat(2 * MEAN_STATEMENT_INTERVAL_NANOS, node -> sendStatement(node, ConsistencyLevel.ONE));
         repeat(MEAN_CHANGE_INTERVAL_NANOS, this::sendChange);
         repeat(MEAN_CHANGE_INTERVAL_NANOS / 4, this::restoreObjects);
     }
@@ -110,10 +112,12 @@ public final class StatementWorkload {
         });
     }
 
-    private void sendStatement(SimulatedNode node) {
+    /** With consistency QUORUM, reads only keys that were written at QUORUM. */
+    private void sendStatement(SimulatedNode node, ConsistencyLevel consistency) {
         String roleName = random.nextInt(3) == 0 ? ROLE : ADMINISTRATOR;
-        ConsistencyLevel consistency = random.nextInt(3) == 0 ? ConsistencyLevel.ONE : ConsistencyLevel.QUORUM;
-        if (acknowledgedWrites.isEmpty() || random.nextBoolean()) {
+        List<Write> readableWrites = acknowledgedWrites.getOrDefault(
+                random.nextInt(3) == 0 ? ConsistencyLevel.QUORUM : consistency, List.of());
+        if (readableWrites.isEmpty() || random.nextBoolean()) {
             int key = nextKey++;
             long startNanos = getNowNanos();
             BooleanSupplier hadCopyLoss = dataHistory.watchCopyLoss();
@@ -122,14 +126,14 @@ public final class StatementWorkload {
                     roleName,
                     consistency,
                     "INSERT INTO %s (key, %s) VALUES (%d, %d)".formatted(TABLE, COLUMN, key, key),
-                    (versions, _) -> acknowledgedWrites.add(
-                            new Write(key, consistency, versions, startNanos, getNowNanos(), hadCopyLoss)));
+                    (versions, _) -> acknowledgedWrites
+                            .computeIfAbsent(consistency, _ -> new ArrayList<>())
+                            .add(new Write(key, consistency, versions, startNanos, getNowNanos(), hadCopyLoss)));
         } else {
             Supplier<@Nullable Rollback> rollback =
                     cluster.getUnnoticedOldDisk().watchRead();
-            int writeCount = acknowledgedWrites.size();
-            Write write =
-                    acknowledgedWrites.get(random.nextInt(Math.max(0, writeCount - RECENT_WRITE_COUNT), writeCount));
+            int writeCount = readableWrites.size();
+            Write write = readableWrites.get(random.nextInt(Math.max(0, writeCount - RECENT_WRITE_COUNT), writeCount));
             boolean isWrittenAtOne = write.consistency() == ConsistencyLevel.ONE;
             ConsistencyLevel readConsistency = isWrittenAtOne ? ConsistencyLevel.ALL : consistency;
             access(

@@ -81,7 +81,14 @@ class ResumedMachineTest {
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
-        executeStatement(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60");
+        // The unanswered clock check of the write makes the node count as cut off, so the scan does not wait.
+        assertThat(executeStatement(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60")
+                        .error())
+                .isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+        long startNanos = scenario.simulation.getNowNanos();
+        requireSuccess(ConsistencyLevel.ONE, "SELECT value FROM music.pairs");
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofMillis(50));
         pauseWithClocks(message -> message.getRpcMethod().equals("replica.clock"));
 
         requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
