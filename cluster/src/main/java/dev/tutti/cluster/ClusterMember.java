@@ -329,11 +329,15 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     @Override
     public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
+            SchemaChange change,
+            Consumer<ClusterMetadata> precondition,
+            boolean requiresAllMembers,
+            long sendNanos,
+            ClusterMetadata planned) {
         return Futures.callOn(
                 context.loop(),
                 () -> waitForMembers(intentCoordinator.proposeChange(
-                        change, precondition, requiresAllMembers, lease.getEarliestArrivalNanos(sendNanos))));
+                        change, precondition, requiresAllMembers, lease.getEarliestArrivalNanos(sendNanos), planned)));
     }
 
     @Override

@@ -52,9 +52,16 @@ public interface ClusterService {
      * @param requiresAllMembers whether the change fails as UNAVAILABLE if a member is silent about the intent
      * @param sendNanos the monotonic time by which the client had sent the statement. The change fails as UNAVAILABLE if
      *     it may void a write that began 2 probe intervals or more after the statement was sent.
+     * @param planned the metadata at the statement's arrival. If the same truncation or drop is decided after it, or is
+     *     pending in it without a later write, that may be a speculative execution whose success ends the client's wait. The 2
+     *     probe intervals then do not apply.
      */
     CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos);
+            SchemaChange change,
+            Consumer<ClusterMetadata> precondition,
+            boolean requiresAllMembers,
+            long sendNanos,
+            ClusterMetadata planned);
 
     /**
      * Records that this node coordinates a write that arrived at a monotonic time. Call it before reading the intents of

@@ -30,6 +30,7 @@ final class InMemoryCluster implements ClusterService {
     private final List<StatusListener> statusListeners = new ArrayList<>();
     private ClusterMetadata metadata;
     private long wallMicros;
+    private long lastChangeSendNanos;
     private boolean isInMinority;
 
     InMemoryCluster(String address, int protocolVersion) {
@@ -86,8 +87,17 @@ final class InMemoryCluster implements ClusterService {
 
     @Override
     public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
+            SchemaChange change,
+            Consumer<ClusterMetadata> precondition,
+            boolean requiresAllMembers,
+            long sendNanos,
+            ClusterMetadata planned) {
+        lastChangeSendNanos = sendNanos;
         return propose(change, precondition);
+    }
+
+    long getLastChangeSendNanos() {
+        return lastChangeSendNanos;
     }
 
     @Override

@@ -3,7 +3,6 @@ package dev.tutti.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
@@ -11,7 +10,7 @@ import com.datastax.oss.driver.api.core.cql.AsyncResultSet;
 import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
-import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -82,7 +81,8 @@ class StaleSchemaTest {
             cluster.signalNode(3, "STOP");
             assertThatThrownBy(() ->
                             session.execute(current.createStatement(ConsistencyLevel.QUORUM, "TRUNCATE k.truncated")))
-                    .isInstanceOfAny(UnavailableException.class, AllNodesFailedException.class);
+                    .isInstanceOf(InvalidQueryException.class)
+                    .hasMessageContaining("Nothing was changed");
             cluster.runCql("DROP TABLE k.truncated").assertFailure("cql.allow_changes_with_silent_nodes");
             cluster.signalNode(3, "CONT");
 

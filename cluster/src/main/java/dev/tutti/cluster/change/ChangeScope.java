@@ -5,8 +5,11 @@ import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.Schema;
+import dev.tutti.cluster.metadata.Truncation;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +108,19 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
             return List.of(new PendingChange(paths.getFirst(), latest.getEpoch(), groups));
         }
         return findRecordedChanges(latest);
+    }
+
+    /** Identifies the objects by their names, because a repeat of a change would affect those that were created since. */
+    UUID computeUuid() {
+        return UUID.nameUUIDFromBytes(paths.toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns whether latest records a truncation or drop with this scope that planned lacks. */
+    public boolean wasTruncatedBetween(ClusterMetadata planned, ClusterMetadata latest) {
+        UUID uuid = computeUuid();
+        List<Truncation> knownTruncations = planned.getSnapshot().schema().recentTruncations();
+        return latest.getSnapshot().schema().recentTruncations().stream()
+                .anyMatch(truncation -> truncation.tableUuid().equals(uuid) && !knownTruncations.contains(truncation));
     }
 
     /** Returns the pending changes that latest records for one of the paths. */

@@ -18,7 +18,6 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -147,9 +146,7 @@ final class SchemaEditor {
         if (clientTimestamp == null || !draft.recordsPendingChanges()) {
             return;
         }
-        // The object is identified by its name, because a repeat would affect the one that was created since.
-        UUID uuid =
-                UUID.nameUUIDFromBytes(ChangeScope.of(change).paths().toString().getBytes(StandardCharsets.UTF_8));
+        UUID uuid = ChangeScope.of(change).computeUuid();
         List<Truncation> recent = draft.recentTruncations.stream()
                 .filter(earlier -> draft.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
                 .toList();

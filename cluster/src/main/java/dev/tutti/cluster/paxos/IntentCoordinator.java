@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +44,8 @@ public final class IntentCoordinator {
     private static final String LATE_WRITE_CAUSE =
             "it was delayed for so long that its client may have timed out, and it"
                     + " could delete later writes; repeat the statement, and if this recurs, stop the writes first";
+    private static final String DUPLICATE_CAUSE =
+            "another statement has just made the same change, and this one could delete later writes";
     private static final String CANCELLATION_CAUSE =
             "a metadata acceptor cancelled it because a request to this node timed out";
 
@@ -98,9 +101,13 @@ public final class IntentCoordinator {
 
     /** See {@link dev.tutti.cluster.ClusterService#proposeWithIntent}. */
     public CompletableFuture<ClusterMetadata> proposeChange(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
+            SchemaChange change,
+            Consumer<ClusterMetadata> precondition,
+            boolean requiresAllMembers,
+            long sendNanos,
+            ClusterMetadata planned) {
         if (needsIntent(context.getMetadata(), change)) {
-            return proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos);
+            return proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos, planned);
         }
         var intentRequired = new ChangeFailedException(Reason.UNAVAILABLE, "the change needs an intent");
         return proposer.propose(change, precondition.andThen(latest -> {
@@ -109,7 +116,7 @@ public final class IntentCoordinator {
                     }
                 }))
                 .exceptionallyCompose(failure -> intentRequired.equals(Futures.unwrap(failure))
-                        ? proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos)
+                        ? proposeInTwoEpochs(change, precondition, requiresAllMembers, sendNanos, planned)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -119,18 +126,29 @@ public final class IntentCoordinator {
     }
 
     private CompletableFuture<ClusterMetadata> proposeInTwoEpochs(
-            SchemaChange change, Consumer<ClusterMetadata> precondition, boolean requiresAllMembers, long sendNanos) {
+            SchemaChange change,
+            Consumer<ClusterMetadata> precondition,
+            boolean requiresAllMembers,
+            long sendNanos,
+            ClusterMetadata planned) {
         long intentId = context.loop().getRandom().nextLong();
         ownedIds.add(intentId);
         var begin = new IntentChange.BeginIntent(
                 intentId, context.localNodeId(), ChangeScope.of(change).paths());
+        CompletableFuture<Boolean> followsOriginal =
+                checkUnwrittenSinceEarlierChange(change, begin, planned, sendNanos);
         return proposer.propose(begin, precondition)
                 .exceptionallyCompose(failure -> {
                     ownedIds.remove(intentId);
                     return CompletableFuture.failedFuture(toDefiniteFailure(failure));
                 })
                 .thenCompose(metadata -> metadata.findIntent(intentId)
-                        .map(intent -> checkMembers(intent, requiresAllMembers, sendNanos))
+                        .map(intent -> checkMembers(
+                                intent,
+                                requiresAllMembers,
+                                sendNanos,
+                                () -> followsOriginal.getNow(false)
+                                        || ChangeScope.of(change).wasTruncatedBetween(planned, metadata)))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.of(CANCELLATION_CAUSE))))
                 .thenCompose(refusalCause -> {
                     CompletableFuture<ClusterMetadata> result = refusalCause.isEmpty()
@@ -143,9 +161,28 @@ public final class IntentCoordinator {
                 });
     }
 
+    /**
+     * Completes with whether planned has a pending change of the same object, whose success may not have reached its client
+     * yet, and no member has coordinated a recent write to the object's present tables.
+     */
+    private CompletableFuture<Boolean> checkUnwrittenSinceEarlierChange(
+            SchemaChange change, IntentChange.BeginIntent begin, ClusterMetadata planned, long sendNanos) {
+        if (ChangeScope.of(change).findRecordedChanges(planned).isEmpty()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return lateWrites
+                .mayHaveLateWrites(
+                        new ChangeIntent(0, context.localNodeId(), begin.paths(), planned.getEpoch()),
+                        adoptions.listMembers(_ -> true).stream()
+                                .map(NodeInfo::id)
+                                .toList(),
+                        sendNanos - context.toNanos(MAX_DELAY_INTERVALS))
+                .thenApply(mayBeWritten -> !mayBeWritten);
+    }
+
     /** Completes with the cause of the change's refusal, if there is one. */
     private CompletableFuture<Optional<String>> checkMembers(
-            ChangeIntent intent, boolean requiresAllMembers, long sendNanos) {
+            ChangeIntent intent, boolean requiresAllMembers, long sendNanos, BooleanSupplier duplicateCheck) {
         CompletableFuture<List<String>> inquiry = requiresAllMembers
                 ? adoptions.findSilentMembers(
                         intent.epoch(), context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS))
@@ -160,13 +197,16 @@ public final class IntentCoordinator {
                     .stream()
                     .map(NodeInfo::id)
                     .toList();
+            boolean mayBeDuplicate = duplicateCheck.getAsBoolean();
+            String refusalCause = mayBeDuplicate ? DUPLICATE_CAUSE : LATE_WRITE_CAUSE;
             return detectPause(nodeIds)
                     .thenCompose(_ -> lateWrites.mayHaveLateWrites(
                             intent,
                             nodeIds,
-                            lease.getEarliestArrivalNanos(sendNanos) + context.toNanos(MAX_DELAY_INTERVALS)))
+                            lease.getEarliestArrivalNanos(sendNanos)
+                                    + (mayBeDuplicate ? 0 : context.toNanos(MAX_DELAY_INTERVALS))))
                     .exceptionally(_ -> true)
-                    .thenApply(isUnsafe -> isUnsafe ? Optional.of(LATE_WRITE_CAUSE) : Optional.empty());
+                    .thenApply(isUnsafe -> isUnsafe ? Optional.of(refusalCause) : Optional.empty());
         });
     }
 

@@ -7,6 +7,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 /**
  * Detects whether a delayed change would void writes that began after a deadline, but before the members had its intent.
  * A table also counts as written when this process first sees it, since a restore or an earlier process may have filled
- * it. Confined to the control loop, but for {@link #recordWrite}.
+ * it; no restore fills a truncated one. Confined to the control loop, but for {@link #recordWrite}.
  */
 public final class LateWriteDetector {
     /** Write times are rounded up by this much, so that the shards seldom store to shared memory. */
@@ -43,10 +44,13 @@ public final class LateWriteDetector {
     /** As of each intent's publication, since later writes wait for its end. */
     private final Map<ChangeIntent, OptionalLong> lastWriteNanosByIntent = new HashMap<>();
 
+    private final long startNanos;
     private Set<Integer> memberIds = Set.of();
+    private Set<UUID> tableUuids = Set.of();
 
     public LateWriteDetector(MemberContext context) {
         this.context = context;
+        startNanos = context.getNowNanos();
     }
 
     public void start() {
@@ -80,7 +84,11 @@ public final class LateWriteDetector {
 
     private void handleMetadata(ClusterMetadata metadata) {
         lastWriteNanosByTableId.keySet().removeIf(metadata::isTableDropped);
-        metadata.getTables().forEach(table -> getLastWriteNanos(table.id()));
+        metadata.getTables()
+                .forEach(table -> lastWriteNanosByTableId.computeIfAbsent(
+                        table.id(),
+                        _ -> new AtomicLong(tableUuids.contains(table.uuid()) ? startNanos : context.getNowNanos())));
+        tableUuids = metadata.getTables().stream().map(TableMetadata::uuid).collect(Collectors.toSet());
         Set<Integer> newMemberIds = metadata.getNodes().stream()
                 .filter(node -> node.state() != NodeState.REMOVING)
                 .map(NodeInfo::id)

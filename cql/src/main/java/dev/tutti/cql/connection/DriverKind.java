@@ -35,9 +35,13 @@ enum DriverKind {
         return this == JAVA || this == EARLY_JAVA_4 || this == LEGACY_JAVA;
     }
 
+    boolean isJava4() {
+        return this == JAVA || this == EARLY_JAVA_4;
+    }
+
     /** Returns whether the driver needs its control connection 1 s after a schema event or a schema change result. */
     boolean defersSchemaRefresh() {
-        return this == JAVA || this == EARLY_JAVA_4;
+        return isJava4();
     }
 
     /** Returns whether the driver is known to decode a result with its columns even if it asked to omit them. */
@@ -47,7 +51,7 @@ enum DriverKind {
 
     /** Returns whether a user-defined value is encoded by its own fields, and not by those of the prepared variable. */
     boolean encodesAllFields() {
-        return this == JAVA || this == EARLY_JAVA_4;
+        return isJava4();
     }
 
     /** Returns whether the driver answers Unprepared with a PREPARE and the same id, whatever id that yields. */

@@ -8,6 +8,7 @@ import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
+import dev.tutti.cql.execution.Planner;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultKind;
 import dev.tutti.cql.execution.Session;
@@ -48,6 +49,7 @@ final class StatementHandler {
     private final Session session;
     private final DriverKind driver;
     private final PreparedIds preparedIds;
+    private final RetryGuard retryGuard;
 
     StatementHandler(NodeCqlService service, EventLoop loop, Session session, DriverKind driver) {
         this.service = service;
@@ -55,6 +57,7 @@ final class StatementHandler {
         this.driver = driver;
         statements = service.getStatements();
         preparedIds = new PreparedIds(loop, statements, driver);
+        retryGuard = new RetryGuard(driver);
     }
 
     void close() {
@@ -90,15 +93,39 @@ final class StatementHandler {
         StatementId id = StatementId.read(body);
         QueryOptions options = QueryOptions.read(body);
         request.recordClientTimestamp(options.timestampMicros());
+        retryGuard.restoreSendTime(request, id);
         request.plan(new PreparedExecution(this, id, options));
     }
 
     /** Under the launcher's flags, creating a lambda that captures values is a native call; see journal/cpu-per-operation.md. */
     private record PreparedExecution(StatementHandler handler, StatementId id, QueryOptions options)
-            implements Consumer<Request> {
+            implements Planner {
         @Override
         public void accept(Request request) {
             handler.executePrepared(request, id, options);
+        }
+
+        @Override
+        public CqlException convertError(Request request, CqlException error) {
+            if (error.getCode() == ErrorCode.UNPREPARED) {
+                handler.retryGuard.recordUnprepared(request, id);
+            }
+            CompiledStatement statement = handler.statements.findCached(id.key());
+            return statement == null ? error : handler.retryGuard.convertError(request, statement.text(), error);
+        }
+    }
+
+    private record SimpleExecution(
+            StatementHandler handler, String text, @Nullable String keyspaceName, QueryOptions options)
+            implements Planner {
+        @Override
+        public void accept(Request request) {
+            handler.executeSimple(request, text, keyspaceName, options);
+        }
+
+        @Override
+        public CqlException convertError(Request request, CqlException error) {
+            return handler.retryGuard.convertError(request, text, error);
         }
     }
 
@@ -116,7 +143,7 @@ final class StatementHandler {
         QueryOptions options = QueryOptions.read(body);
         request.recordClientTimestamp(options.timestampMicros());
         String keyspaceName = session.getKeyspaceName();
-        request.plan(planned -> executeSimple(planned, text, keyspaceName, options));
+        request.plan(new SimpleExecution(this, text, keyspaceName, options));
     }
 
     private void executeSimple(Request request, String text, @Nullable String keyspaceName, QueryOptions options) {

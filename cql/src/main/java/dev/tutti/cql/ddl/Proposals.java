@@ -50,7 +50,8 @@ final class Proposals {
                         schemaChange,
                         createRoleCheck(request),
                         Adoptions.requiresAllMembers(request),
-                        request.getSendNanos())
+                        request.getSendNanos(),
+                        request.getPlannedMetadata())
                 : cluster.propose(change, createRoleCheck(request));
         CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
                 ? () -> Adoptions.waitUntilInForce(request, change, decided, true, () -> onDecided.accept(decided))

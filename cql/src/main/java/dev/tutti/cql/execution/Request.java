@@ -67,7 +67,8 @@ public final class Request {
     private List<String> warnings = List.of();
     private long nowSeconds = NOT_READ;
     private boolean isCompleted;
-    private @Nullable Consumer<Request> planner;
+    private @Nullable Planner planner;
+    private boolean hasWaitedForLease;
     private @Nullable PlanFence fence;
     private int planCount;
 
@@ -147,12 +148,15 @@ public final class Request {
      * Runs newPlanner, which compiles and starts the statement, once the node's metadata may be used. If the plan turns
      * out to be outdated and can be repeated, newPlanner runs again with a request that replaces this one.
      */
-    public void plan(Consumer<Request> newPlanner) {
+    public void plan(Planner newPlanner) {
         planner = newPlanner;
         if (shard.getCluster().hasMetadataLease(runStartNanos)) {
             runPlanner(newPlanner);
         } else {
-            continueAfter(shard.waitForMetadataLease(), _ -> runPlanner(newPlanner));
+            continueAfter(shard.waitForMetadataLease(), _ -> {
+                hasWaitedForLease = true;
+                runPlanner(newPlanner);
+            });
         }
     }
 
@@ -276,6 +280,16 @@ public final class Request {
     /** Returns a monotonic time by which the client had sent the request. */
     public long getSendNanos() {
         return sendNanos;
+    }
+
+    /** Makes the request count as sent no later than an attempt that it retries. */
+    public void recordEarlierAttempt(long attemptSendNanos) {
+        sendNanos += Math.min(0, attemptSendNanos - sendNanos);
+    }
+
+    /** Returns whether the client sent the request over ageNanos ago, or possibly during a pause of this node. */
+    public boolean mayBeOlderThan(long ageNanos) {
+        return hasWaitedForLease || shard.getLoop().getClock().getMonotonicNanos() - sendNanos > ageNanos;
     }
 
     public QueryOptions getOptions() {
@@ -429,7 +443,7 @@ public final class Request {
         if (!isOutcomeUnknown && evaluateFence() == Verdict.PLAN_AGAIN) {
             planAgain();
         } else {
-            respondWithError(error);
+            respondWithError(planner == null ? error : planner.convertError(this, error));
         }
     }
 

@@ -91,7 +91,8 @@ public final class StatementCache {
         return statement;
     }
 
-    private @Nullable CompiledStatement findCached(UUID key) {
+    /** Returns the statement that was prepared under key, by any schema, or null. */
+    public @Nullable CompiledStatement findCached(UUID key) {
         CompiledStatement statement = preparedStatements.getIfPresent(key);
         return statement == null ? largeStatements.getIfPresent(key) : statement;
     }

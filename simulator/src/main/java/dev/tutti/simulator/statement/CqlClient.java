@@ -35,14 +35,22 @@ public final class CqlClient {
     private int nextStreamId;
     private boolean isConnected = true;
 
-    CqlClient(Simulation simulation, SimulatedProcess process, CqlService service, int shard, String roleName) {
+    CqlClient(
+            Simulation simulation,
+            SimulatedProcess process,
+            CqlService service,
+            int shard,
+            String roleName,
+            String driverName) {
         this.simulation = simulation;
         loop = process.getLoop(shard);
         connection = service.openConnection(shard, new Channel());
         process.addExitListener(this::disconnect);
-        var options = new ByteWriter().writeShort(1);
+        var options = new ByteWriter().writeShort(2);
         Wire.writeString(options, "CQL_VERSION");
         Wire.writeString(options, "3.0.0");
+        Wire.writeString(options, "DRIVER_NAME");
+        Wire.writeString(options, driverName);
         var token = new ByteWriter();
         Wire.writeBytes(token, ("\0" + roleName + "\0" + roleName).getBytes(UTF_8));
         login = send(Frame.STARTUP, options).thenCompose(_ -> send(Frame.AUTH_RESPONSE, token));

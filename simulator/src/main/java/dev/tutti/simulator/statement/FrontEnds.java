@@ -39,12 +39,18 @@ public final class FrontEnds {
 
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */
     public CqlClient connect(SimulatedNode node, int shard, String roleName) {
+        return connect(node, shard, roleName, "");
+    }
+
+    /** The same for a client that sends driverName at STARTUP. */
+    public CqlClient connect(SimulatedNode node, int shard, String roleName, String driverName) {
         return new CqlClient(
                 cluster.getSimulation(),
                 node.getProcess(),
                 services.computeIfAbsent(node, this::createService),
                 shard,
-                roleName);
+                roleName,
+                driverName);
     }
 
     private CqlService createService(SimulatedNode node) {

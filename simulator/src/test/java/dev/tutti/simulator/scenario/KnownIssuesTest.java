@@ -175,24 +175,21 @@ class KnownIssuesTest {
     }
 
     @Test
-    @ExpectedFailure("value written after the client's timeout")
-    void keepsWriteThatFollowsTimeoutOfRetryWithNewTimestamp() {
+    @ExpectedFailure("value written after the first execution")
+    void keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate() {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = connectClient(scenario, 0);
-        CqlClient nextHost = connectClient(scenario, 1);
-        executeStatement(scenario, nextHost, CREATE_TABLE);
-        scenario.getNode(2).getProcess().pause();
-        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs"));
-        var retry = nextHost.execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs");
-        // The timeout, which began with the first attempt, ends during the second.
-        scenario.simulation.runFor(Duration.ofMillis(200));
+        executeStatement(scenario, client, CREATE_TABLE);
+        executeStatement(scenario, client, "TRUNCATE music.pairs");
+        long sendMicros = scenario.getTimestamp();
         executeStatement(scenario, client, INSERT_FIRST);
 
-        scenario.getNode(2).getProcess().resume();
-        scenario.simulation.await(retry);
+        // The driver sent this execution just before it read the response to the first.
+        scenario.simulation.await(
+                connectClient(scenario, 1).execute(ConsistencyLevel.QUORUM, "TRUNCATE music.pairs", sendMicros));
 
         assertThat(executeStatement(scenario, client, SELECT))
-                .as("value written after the client's timeout")
+                .as("value written after the first execution")
                 .containsExactly(1);
     }
 
