@@ -36,6 +36,11 @@ A model that had not written these tests went through each check that had been d
 
 Without the fix of a0a9c39e, `keepsRowAfterTtlWriteOfNodeThatResumesCutOff` loses its row at ONE, and `waitsForPeerOnlyOnceWhenCutOff` fails too.
 
+## An expected failure with another cause
+
+`acknowledgesQuorumWritesWhileTwoJoinersAreSlow` failed even without its pause. It held the move back by dropping all rounds, and a joiner takes no write before its first round.
+It now drops only the pulls, and requires the same writes to succeed before the pause.
+
 ## Safeguards whose removal went unnoticed
 
 | Safeguard | Cause | Now |

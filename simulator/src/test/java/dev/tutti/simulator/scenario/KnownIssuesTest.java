@@ -125,25 +125,35 @@ class KnownIssuesTest {
     @ExpectedFailure("QUORUM writes beside three responsive replicas")
     void acknowledgesQuorumWritesWhileTwoJoinersAreSlow() {
         var scenario = new Scenario(1, 3, 3);
-        scenario.pauseRepair();
+        // The joiners take no write before a round, so only their pulls are dropped.
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
         List<SimulatedNode> joiners = Stream.of(0, 1, 2)
                 .map(index -> scenario.cluster.addNode(scenario.getNode(index).getRack()))
                 .toList();
         joiners.forEach(SimulatedNode::start);
         scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(writeKeysAtQuorum(scenario)).as("writes before the pause").containsOnly(Outcome.ACKNOWLEDGED);
+
         joiners.forEach(joiner -> joiner.getProcess().pause());
 
-        List<Outcome> outcomes = IntStream.range(0, 16)
+        assertThat(scenario.cluster.getKeyspace().replicaSets().streamValues())
+                .as("replica sets whose current replicas are the three responsive nodes")
+                .allSatisfy(replicas -> assertThat(replicas.current()).containsOnly(1, 2, 3));
+        assertThat(writeKeysAtQuorum(scenario))
+                .as("QUORUM writes beside three responsive replicas")
+                .containsOnly(Outcome.ACKNOWLEDGED);
+    }
+
+    private static List<Outcome> writeKeysAtQuorum(Scenario scenario) {
+        return IntStream.range(0, 16)
                 .mapToObj(index -> scenario.write(
                         scenario.getNode(0),
                         ConsistencyLevel.QUORUM,
                         scenario.createKey(index),
                         scenario.createDelete(0)))
                 .toList();
-
-        assertThat(outcomes)
-                .as("QUORUM writes beside three responsive replicas")
-                .containsOnly(Outcome.ACKNOWLEDGED);
     }
 
     @Test
