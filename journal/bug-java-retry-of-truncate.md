@@ -22,7 +22,7 @@ Java 4 always gets `Invalid`, since the network can delay even a prompt refusal.
 Python gets `WriteTimeout` after 0.1 s, since its retry may be the first request of a connection, whose timestamp proves nothing.
 After `Unprepared`, the connection's next execution of that id counts as sent with the first. The script then lost nothing, in 5 trials.
 
-A change may be a speculative execution if the same change is decided after its arrival, or is still pending and the table has had no write since.
+A change may be a speculative execution if the same change is decided after its arrival, or is pending or under 2 s old and the table has had no write since.
 It is then refused if any write began after it was sent, not only 1.9 s after. The first condition alone left losses in 6 of 40 trials, and both in 0 of 40.
 
 **Cost.** A Java 4 application must itself repeat such a statement, even if only its coordinator refuses it, as with a full disk. Python learns less from a slow refusal.

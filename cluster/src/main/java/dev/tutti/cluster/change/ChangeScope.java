@@ -117,10 +117,15 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
 
     /** Returns whether latest records a truncation or drop with this scope that planned lacks. */
     public boolean wasTruncatedBetween(ClusterMetadata planned, ClusterMetadata latest) {
-        UUID uuid = computeUuid();
         List<Truncation> knownTruncations = planned.getSnapshot().schema().recentTruncations();
-        return latest.getSnapshot().schema().recentTruncations().stream()
-                .anyMatch(truncation -> truncation.tableUuid().equals(uuid) && !knownTruncations.contains(truncation));
+        return streamTruncations(latest).anyMatch(truncation -> !knownTruncations.contains(truncation));
+    }
+
+    /** Returns the recent truncations or drops with this scope. */
+    public Stream<Truncation> streamTruncations(ClusterMetadata metadata) {
+        UUID uuid = computeUuid();
+        return metadata.getSnapshot().schema().recentTruncations().stream()
+                .filter(truncation -> truncation.tableUuid().equals(uuid));
     }
 
     /** Returns the pending changes that latest records for one of the paths. */

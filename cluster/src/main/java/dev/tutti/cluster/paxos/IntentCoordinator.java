@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -162,12 +163,16 @@ public final class IntentCoordinator {
     }
 
     /**
-     * Completes with whether planned has a pending change of the same object, whose success may not have reached its client
+     * Completes with whether planned has a pending or recent change of the same object, whose success may not have reached its client
      * yet, and no member has coordinated a recent write to the object's present tables.
      */
     private CompletableFuture<Boolean> checkUnwrittenSinceEarlierChange(
             SchemaChange change, IntentChange.BeginIntent begin, ClusterMetadata planned, long sendNanos) {
-        if (ChangeScope.of(change).findRecordedChanges(planned).isEmpty()) {
+        ChangeScope scope = ChangeScope.of(change);
+        long minWallMicros = context.loop().getClock().getWallMicros()
+                - TimeUnit.NANOSECONDS.toMicros(context.toNanos(MAX_DELAY_INTERVALS));
+        if (scope.findRecordedChanges(planned).isEmpty()
+                && scope.streamTruncations(planned).allMatch(truncation -> truncation.wallMicros() < minWallMicros)) {
             return CompletableFuture.completedFuture(false);
         }
         return lateWrites
