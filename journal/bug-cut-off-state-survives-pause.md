@@ -23,7 +23,13 @@ Nodes of b18cc03 cannot report their time. During an upgrade their refusal count
 **Cost.** A node without a peer, such as the survivor of two, now refuses writes with a TTL in its first 10 s too, each after `requests.timeout`.
 If all its requests have a TTL, it answers `Unavailable` after 3 s instead of 2.25 s.
 
-**Open.** Until a peer's first answer, such a node still serves other requests at ONE by its old time. They erase nothing. It cannot tell a resumption from a partition that
-goes on, so the only fix is to delay every such request for as long as any partition lasts. That was rejected, not tried.
+**Reads and default timestamps.** Until a peer's first answer, such a node still returned expired values at ONE, and acknowledged writes whose timestamps lost to earlier ones.
+It cannot tell a resumption from a partition that goes on, and a pause may have any length. So it now refuses, without a peer's answer, a read whose result has an unexpired value with a TTL,
+and a write whose timestamp it assigns. A scan needs the answer only if it meets such a value.
 
-**Tests.** `ResumedMachineTest`, `ClockCheckAvailabilityTest`.
+A replica's time was also compared with the coordinator's clock at the response. A correction during a QUORUM read thus let an expired value pass. Every request is now judged by the clock at its start.
+
+The cost is availability: a node without a peer serves no row with a live TTL, however far off its expiry, and assigns no timestamp in its first 10 s either. The survivor of two nodes is such a node.
+A run on real nodes showed that a cluster of one also refused them while its second node started, so an admitted node does not count as a peer.
+
+**Tests.** `ResumedMachineTest`, `PausedClockTest`, `ClockCheckAvailabilityTest`.

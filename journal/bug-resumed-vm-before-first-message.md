@@ -21,7 +21,7 @@ A further test found that one slow peer then delayed every write with a TTL, so 
 
 A node that was cut off before its pause needed [a third fix](bug-cut-off-state-survives-pause.md).
 
-**What no fix can cover.** A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off, which must serve ONE. [The guarantees](../docs/guarantees.md#the-fault-model) state this as an assumption.
+A node that resumes while it reaches no peer is in exactly the state of one that has just been cut off. Since that fix, both refuse what depends on the time.
 
 **The old schema** needs no check of its own. A paused member is silent, so a change that voids writes or rights does not succeed by default, and with
 `cql.allow_changes_with_silent_nodes` a write is now refused for its time. A read at ONE may be stale in any case.

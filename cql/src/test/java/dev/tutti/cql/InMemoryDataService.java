@@ -15,6 +15,7 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ListCommand;
@@ -105,7 +106,16 @@ final class InMemoryDataService implements DataService {
     }
 
     @Override
-    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    public void confirmClock(RequestCallback<Boolean> callback) {
+        callback.onSuccess(true);
+    }
+
+    @Override
+    public void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         respond(mutation.key(), callback, () -> {
             mutation.assignStamp(generateTimestamp());
             mutations.add(mutation);

@@ -16,6 +16,7 @@ import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.types.Values;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ListCommand;
@@ -118,7 +119,16 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
-    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    public void confirmClock(RequestCallback<Boolean> callback) {
+        callback.onSuccess(true);
+    }
+
+    @Override
+    public void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         callback.onSuccess(WriteAcknowledgement.DURABLE);
     }
 

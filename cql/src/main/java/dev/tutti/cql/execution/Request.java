@@ -17,6 +17,7 @@ import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
 import java.util.UUID;
@@ -48,6 +49,14 @@ public final class Request {
         }
     }
 
+    /** Ends the execution of a read, which starts over once a peer has confirmed the clock. */
+    @SuppressWarnings("serial")
+    private static final class UnconfirmedClock extends RuntimeException {
+        UnconfirmedClock() {
+            super(null, null, false, false);
+        }
+    }
+
     private final Session session;
     private final Shard shard;
     private final int streamId;
@@ -66,6 +75,8 @@ public final class Request {
     private boolean mayOmitMetadata;
     private List<String> warnings = List.of();
     private long nowSeconds = NOT_READ;
+    private boolean hasTimeFunction;
+    private boolean hasPassedClockCheck;
     private boolean isCompleted;
     private @Nullable Planner planner;
     private boolean hasWaitedForLease;
@@ -226,11 +237,39 @@ public final class Request {
         return fence == null ? Verdict.VALID : fence.evaluate(shard.getCluster().getMetadata(), session);
     }
 
-    /** Ends this request without a response, so that the callbacks of its execution do nothing more. */
     private void planAgain() {
+        createSuccessor().schedulePlan();
+    }
+
+    private void planAgainAfterClockCheck() {
+        planCount--;
+        Request successor = createSuccessor();
+        successor.describe(kind, description);
+        shard.getDataService().confirmClock(new RequestCallback<>() {
+            @Override
+            public void onSuccess(Boolean isConfirmed) {
+                successor.hasPassedClockCheck = true;
+                successor.schedulePlan();
+            }
+
+            @Override
+            public void onFailure(RequestFailure failure) {
+                successor.fail(Failures.toReadError(successor, failure));
+            }
+        });
+    }
+
+    private void schedulePlan() {
+        continueAfter(CompletableFuture.completedFuture(requireNonNull(planner)), this::plan);
+    }
+
+    /** Ends this request without a response, so that the callbacks of its execution do nothing more. */
+    private Request createSuccessor() {
         var successor = new Request(session, streamId, startNanos);
         successor.sendNanos = sendNanos;
+        successor.planner = planner;
         successor.planCount = planCount;
+        successor.hasPassedClockCheck = hasPassedClockCheck;
         successor.firstTableUuid = firstTableUuid;
         successor.firstPlanEpoch = firstPlanEpoch;
         successor.options = options;
@@ -240,7 +279,7 @@ public final class Request {
         successor.bodyBytes = bodyBytes;
         successor.reservation.forceResize(bodyBytes);
         end();
-        successor.continueAfter(CompletableFuture.completedFuture(requireNonNull(planner)), successor::plan);
+        return successor;
     }
 
     /** Sets what the request is reported as. */
@@ -351,6 +390,21 @@ public final class Request {
         }
     }
 
+    /**
+     * Call it before evaluating a time function. Only a peer can reveal that this machine was paused with its clocks, so a
+     * read starts over after asking one, and a write passes {@link #hasTimeFunction} to its coordinator.
+     */
+    public void recordTimeFunction() {
+        hasTimeFunction = true;
+        if (kind == RequestKind.READ && !hasPassedClockCheck) {
+            throw new UnconfirmedClock();
+        }
+    }
+
+    public boolean hasTimeFunction() {
+        return hasTimeFunction;
+    }
+
     public ConsistencyLevel getConsistency() {
         String name = QueryOptions.CONSISTENCY_NAMES.get(options.consistencyCode());
         return switch (name) {
@@ -424,6 +478,12 @@ public final class Request {
     public void fail(Throwable failure) {
         if (failure instanceof IntentConflict conflict) {
             planAgainAfter(conflict.intents);
+            return;
+        }
+        if (failure instanceof UnconfirmedClock) {
+            if (!isCompleted) {
+                planAgainAfterClockCheck();
+            }
             return;
         }
         if (failure instanceof ResultMemory.Shortage) {

@@ -144,6 +144,7 @@ final class FunctionCompiler {
 
     private static long readConfirmedMicros(Request request) {
         request.requireConfirmedClock("tell the current time");
+        request.recordTimeFunction();
         return request.readWallMicros();
     }
 

@@ -138,7 +138,7 @@ public final class ModificationPlan implements Plan {
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
         long timestamp = attributes.evaluateTimestamp(request, batchTimestamp);
         if (timestamp == QueryOptions.NO_TIMESTAMP) {
-            timestamp = WriteAttributes.checkDefaultTimestamp(request, write.getDefaultTimestamp());
+            timestamp = write.useDefaultTimestamp();
         }
         checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);

@@ -8,6 +8,7 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.schema.Table;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
@@ -42,6 +43,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private long byteCount;
     private int sentCount;
     private int answeredCount;
+    private boolean hasGeneratedTimestamp;
     private boolean isBackdated;
     private boolean isSending;
     private boolean mayBeApplied;
@@ -60,6 +62,12 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     /** Returns the timestamp for statements without USING TIMESTAMP. */
     long getDefaultTimestamp() {
         return defaultTimestamp;
+    }
+
+    /** Returns {@link #getDefaultTimestamp} for a statement that writes with it. */
+    long useDefaultTimestamp() {
+        hasGeneratedTimestamp = request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP;
+        return WriteAttributes.checkDefaultTimestamp(request, defaultTimestamp);
     }
 
     /** Warns, once per request, of a timestamp that table accepts only while it is younger than its grace period. */
@@ -129,12 +137,21 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         while (failure == null
                 && sentCount < mutations.size()
                 && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
-            request.getShard().getDataService().write(mutations.get(sentCount++), consistency, this);
+            request.getShard()
+                    .getDataService()
+                    .write(mutations.get(sentCount++), getClockDependency(), consistency, this);
         }
         isSending = false;
         if (answeredCount == sentCount) {
             respond();
         }
+    }
+
+    private ClockDependency getClockDependency() {
+        if (request.hasTimeFunction()) {
+            return ClockDependency.VALUE;
+        }
+        return hasGeneratedTimestamp ? ClockDependency.TIMESTAMP : ClockDependency.NONE;
     }
 
     @Override

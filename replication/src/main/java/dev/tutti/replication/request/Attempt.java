@@ -100,12 +100,15 @@ abstract class Attempt implements ReplicaResponder {
             return;
         }
         // No other replica has to answer, so none would reveal that the request's time is wrong.
+        RequestFailure unconfirmedFailure = request.describeUnconfirmedClock();
         if (!coordinator.shard.cluster().isClockTrusted()) {
             failForUntrustedClock();
-        } else if (coordinator.pauseGuard.canCheckClock()) {
-            coordinator.pauseGuard.checkClock(verdict -> {
+        } else if (unconfirmedFailure != null || coordinator.pauseGuard.canCheckClock()) {
+            coordinator.pauseGuard.checkClockUnlessIsolated(request.wallOriginMicros, verdict -> {
                 if (verdict == PauseGuard.Verdict.BEHIND) {
                     failForUntrustedClock();
+                } else if (verdict == PauseGuard.Verdict.UNANSWERED && unconfirmedFailure != null && isActive) {
+                    request.fail(unconfirmedFailure);
                 }
                 receive(route.localSlot, status, detail, result);
             });

@@ -92,12 +92,17 @@ public final class Coordinator {
         shard.transport().addDisconnectListener(this::handleDisconnect);
     }
 
-    void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         counters.writeCount++;
+        long wallOriginMicros = pauseGuard.readWallOriginMicros();
         long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
         if (mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
             // Their count bounds small writes, so that large ones cannot displace them.
-            startWrite(mutation, consistency, callback);
+            startWrite(mutation, clockDependency, wallOriginMicros, consistency, callback);
         } else if (heldBytes >= settings.maxInFlightBytes()) {
             callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
                     + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
@@ -105,14 +110,19 @@ public final class Coordinator {
             largeWrites.add(
                     mutation.rows().length,
                     callback,
-                    queuedCallback -> startWrite(mutation, consistency, queuedCallback));
+                    queuedCallback ->
+                            startWrite(mutation, clockDependency, wallOriginMicros, consistency, queuedCallback));
         }
     }
 
     private void startWrite(
-            Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+            Mutation mutation,
+            ClockDependency clockDependency,
+            long wallOriginMicros,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         if (admit(callback)) {
-            new WriteRequest(this, mutation, consistency, callback).start();
+            new WriteRequest(this, mutation, clockDependency, wallOriginMicros, consistency, callback).start();
         }
     }
 
@@ -199,7 +209,8 @@ public final class Coordinator {
             ReplicaStatus status = ReplicaStatus.readFrom(payload);
             long detail = payload.readVarLong();
             ReadResult result = ReadResult.readFrom(payload);
-            if (payload.hasRemaining() && pauseGuard.isClockBehind(payload.readLong())) {
+            if (payload.hasRemaining()
+                    && pauseGuard.isClockBehind(attempt.request.wallOriginMicros, payload.readLong())) {
                 attempt.failForUntrustedClock();
             }
             attempt.receive(slot, status, detail, result);

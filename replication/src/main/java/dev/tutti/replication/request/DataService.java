@@ -10,10 +10,26 @@ public interface DataService {
     long generateTimestamp();
 
     /**
+     * Succeeds with true once a peer has confirmed that the wall clock was not behind at this call, as it is after a pause of
+     * the machine with its clocks. The only node of a cluster succeeds at once.
+     */
+    void confirmClock(RequestCallback<Boolean> callback);
+
+    /**
      * Stamps and replicates a mutation, whose rows it takes ownership of and modifies. Timestamps too far in the
      * future or past fail with {@link RequestFailure.Invalid}.
      */
-    void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback);
+    void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback);
+
+    /** The same for a mutation with {@link ClockDependency#NONE}. */
+    default void write(
+            Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+        write(mutation, ClockDependency.NONE, consistency, callback);
+    }
 
     /**
      * Returns the merge of the replicas' answers, once it is durable on as many replicas as consistency requires. The

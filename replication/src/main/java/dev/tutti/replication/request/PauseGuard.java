@@ -3,6 +3,7 @@ package dev.tutti.replication.request;
 import dev.tutti.cluster.gossip.Overlay;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
@@ -31,7 +32,7 @@ final class PauseGuard {
     }
 
     /** The answer to an exchange before minExchangeIndex may be from before a pause. */
-    private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long startNanos, long startWallMicros) {}
+    private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long wallOriginMicros) {}
 
     /** Returns {@link dev.tutti.cluster.gossip.ClusterClock#getReportedWallMicros}. */
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
@@ -49,6 +50,7 @@ final class PauseGuard {
     private final ShardContext shard;
     private final long timeoutNanos;
     private final long maxLagMicros;
+    private final long creationNanos;
 
     private final Queue<Check> checks = new ArrayDeque<>();
 
@@ -60,6 +62,9 @@ final class PauseGuard {
     private long exchangeCount;
     private long lastAnsweredIndex = -1;
     private long stepCount;
+
+    /** The latest exchange that a peer refused for lack of {@link #READ_CLOCK}. */
+    private long lastRefusedIndex = -1;
 
     /** Null unless an answer is awaited. */
     private @Nullable Cancellable nextStep;
@@ -73,6 +78,7 @@ final class PauseGuard {
     PauseGuard(ShardContext shard, long timeoutNanos, long maxClockOffsetMicros) {
         this.shard = shard;
         this.timeoutNanos = timeoutNanos;
+        creationNanos = shard.getMonotonicNanos();
         // Each of two trusted clocks may be off by the allowed offset.
         maxLagMicros = 2 * maxClockOffsetMicros;
         shard.rpc()
@@ -82,13 +88,29 @@ final class PauseGuard {
                                 shard.cluster().getClock().getReportedWallMicros()));
     }
 
-    /** Returns whether a peer's reported time, which is Long.MIN_VALUE if it has none, refutes the local wall clock. */
-    boolean isClockBehind(long peerMinWallMicros) {
-        return peerMinWallMicros > shard.getWallMicros() + maxLagMicros;
+    /**
+     * Returns the wall time minus the monotonic time. A request is judged by the value at its start, since a later
+     * correction of the clock does not reach the request's times.
+     */
+    long readWallOriginMicros() {
+        // In this order, a stall between the two readings cannot make the clock look behind.
+        long monotonicMicros = getMonotonicMicros();
+        return shard.getWallMicros() - monotonicMicros;
     }
 
+    private long getMonotonicMicros() {
+        return TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - creationNanos);
+    }
+
+    /** Returns whether a peer's reported time, which is Long.MIN_VALUE if it has none, refutes wallOriginMicros. */
+    boolean isClockBehind(long wallOriginMicros, long peerMinWallMicros) {
+        return peerMinWallMicros > wallOriginMicros + getMonotonicMicros() + maxLagMicros;
+    }
+
+    /** An admitted node does not count: it has no ranges, and may not answer yet. */
     boolean hasPeers() {
-        return shard.metadata().get().getNodes().size() > 1;
+        return shard.metadata().get().getNodes().stream()
+                .anyMatch(node -> node.id() != shard.cluster().getLocalNodeId() && node.state() != NodeState.ADMITTED);
     }
 
     /** Returns whether an answer is likely. The result may be from before a pause. */
@@ -97,11 +119,20 @@ final class PauseGuard {
     }
 
     /** Calls waiter once a peer has answered a request that was sent after this call, or after half of the timeout. */
-    void checkClock(Waiter waiter) {
-        long startNanos = shard.getMonotonicNanos();
-        checks.add(new Check(
-                waiter, exchangeCount, stepCount + MAX_AWAITED_STEP_COUNT, startNanos, shard.getWallMicros()));
+    void checkClock(long wallOriginMicros, Waiter waiter) {
+        checks.add(new Check(waiter, exchangeCount, stepCount + MAX_AWAITED_STEP_COUNT, wallOriginMicros));
         startExchangeIfNeeded();
+    }
+
+    /** Like {@link #checkClock}, but calls waiter at once if there is no peer, or all are down and have failed a check. */
+    void checkClockUnlessIsolated(long wallOriginMicros, Waiter waiter) {
+        if (!hasPeers()) {
+            waiter.handleVerdict(Verdict.CONFIRMED);
+        } else if (isCutOff && selectLivePeer() == null) {
+            waiter.handleVerdict(Verdict.UNANSWERED);
+        } else {
+            checkClock(wallOriginMicros, waiter);
+        }
     }
 
     /** Asks two peers, so that a slow one delays no request. The next exchange asks the same two. */
@@ -129,8 +160,10 @@ final class PauseGuard {
         // That all peers are down may be from before a pause, too.
         sendRequest(peer == null && !checks.isEmpty() ? getSelectedPeer() : peer, exchangeCount++);
         while (!checks.isEmpty() && checks.element().lastStep() <= stepCount) {
-            isCutOff = true;
-            completeCheck(checks.remove(), shard.getWallMicros(), Verdict.UNANSWERED);
+            Check check = checks.remove();
+            isCutOff = lastRefusedIndex < check.minExchangeIndex();
+            reachesOnlyOldPeers |= !isCutOff;
+            completeCheck(check, shard.getWallMicros(), isCutOff ? Verdict.UNANSWERED : Verdict.CONFIRMED);
         }
     }
 
@@ -170,9 +203,12 @@ final class PauseGuard {
             if (failure == null && peerMinWallMicros != Long.MIN_VALUE) {
                 reachesOnlyOldPeers = false;
                 handleAnswer(exchangeIndex, peerMinWallMicros);
-            } else if (failure != null && (isCutOff || reachesOnlyOldPeers) && isFromOldPeer(failure)) {
-                reachesOnlyOldPeers = true;
-                handleAnswer(exchangeIndex, Long.MIN_VALUE);
+            } else if (failure != null && isFromOldPeer(failure)) {
+                lastRefusedIndex = Math.max(lastRefusedIndex, exchangeIndex);
+                if (isCutOff || reachesOnlyOldPeers) {
+                    reachesOnlyOldPeers = true;
+                    handleAnswer(exchangeIndex, Long.MIN_VALUE);
+                }
             }
             return null;
         }));
@@ -200,10 +236,8 @@ final class PauseGuard {
         startExchangeIfNeeded();
     }
 
-    /** Judges the wall clock as it was at the start of the check, since a correction does not reach the request's times. */
     private void completeCheck(Check check, long referenceWallMicros, Verdict verdictUnlessBehind) {
-        long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - check.startNanos());
-        boolean wasClockBehind = referenceWallMicros > check.startWallMicros() + elapsedMicros + maxLagMicros;
+        boolean wasClockBehind = isClockBehind(check.wallOriginMicros(), referenceWallMicros);
         check.waiter().handleVerdict(wasClockBehind ? Verdict.BEHIND : verdictUnlessBehind);
     }
 }

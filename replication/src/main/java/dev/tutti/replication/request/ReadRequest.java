@@ -2,6 +2,7 @@ package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ListingScope;
+import dev.tutti.core.data.RangeListing;
 import dev.tutti.core.data.RangeValues;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of one partition, or a listing of ranges that share a route. */
 final class ReadRequest extends Request<ReadResult> {
+    static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
+            "no peer has confirmed this node's clock during the read, which a value with a TTL or a time function needs");
+
     /** A watermark stands still if it is older than this many request timeouts. */
     private static final int STALL_TIMEOUT_COUNT = 15;
 
@@ -40,7 +44,7 @@ final class ReadRequest extends Request<ReadResult> {
             @Nullable ListingScope listing,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
-        super(coordinator, command.key(), consistency, callback);
+        super(coordinator, command.key(), coordinator.pauseGuard.readWallOriginMicros(), consistency, callback);
         this.command = command;
         this.listing = listing;
     }
@@ -102,7 +106,19 @@ final class ReadRequest extends Request<ReadResult> {
 
     @Override
     boolean dependsOnTime(ReadResult result) {
-        return listing != null || ExpiryGuard.hasExpiryBetween(result, command.nowSeconds(), Long.MAX_VALUE);
+        return listing == null
+                ? hasFutureExpiry(result)
+                : RangeListing.decode(command.key().tableId(), result).stream()
+                        .anyMatch(partition -> hasFutureExpiry(partition.result()));
+    }
+
+    private boolean hasFutureExpiry(@Nullable ReadResult result) {
+        return result != null && ExpiryGuard.hasExpiryBetween(result, command.nowSeconds(), Long.MAX_VALUE);
+    }
+
+    @Override
+    RequestFailure describeUnconfirmedClock() {
+        return UNCONFIRMED_CLOCK;
     }
 
     @Override

@@ -16,13 +16,17 @@ abstract class Request<T> {
     static final RequestFailure UNTRUSTED_CLOCK = RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
     private static final RequestFailure CLOCK_CHECK_TIMEOUT = new RequestFailure.NotCoordinating(
-            "the write was not sent: requests.timeout expired while it waited for a peer's time, which a TTL needs");
+            "the write was not sent: requests.timeout expired while it waited for a peer's time, which it needs for a TTL,"
+                    + " a time function or a timestamp that the client did not give");
 
     private static final int MAX_ATTEMPT_COUNT = 4;
 
     final Coordinator coordinator;
     final ConsistencyLevel consistency;
     final int range;
+
+    /** See {@link PauseGuard#readWallOriginMicros}. */
+    final long wallOriginMicros;
 
     private final PartitionKey key;
     private final long startNanos;
@@ -35,9 +39,15 @@ abstract class Request<T> {
     /** Null once finished: a replica's read may retain this request for long, and must not retain its caller's rows. */
     private @Nullable RequestCallback<T> callback;
 
-    Request(Coordinator coordinator, PartitionKey key, ConsistencyLevel consistency, RequestCallback<T> callback) {
+    Request(
+            Coordinator coordinator,
+            PartitionKey key,
+            long wallOriginMicros,
+            ConsistencyLevel consistency,
+            RequestCallback<T> callback) {
         this.coordinator = coordinator;
         this.key = key;
+        this.wallOriginMicros = wallOriginMicros;
         this.consistency = consistency;
         this.callback = callback;
         range = Tokens.getRange(key.token(), coordinator.shard.metadata().get().getRangeCount());
@@ -56,9 +66,16 @@ abstract class Request<T> {
     /** Returns the failure of a request that was sent by a clock that peers have since refuted. */
     abstract RequestFailure describeUntrustedClock();
 
-    /** Returns whether sending the request would do harm if this node had been paused with its clocks. */
-    boolean needsClockCheck() {
+    /** Returns the failure of a request that {@link #dependsOnTime} and gets no peer's time, or null if it may succeed. */
+    abstract @Nullable RequestFailure describeUnconfirmedClock();
+
+    /** Returns whether sending the request on route would do harm if this node had been paused with its clocks. */
+    boolean needsClockCheck(Route route) {
         return false;
+    }
+
+    final boolean hasPassedClockCheck() {
+        return hasPassedClockCheck;
     }
 
     final void start() {
@@ -128,7 +145,7 @@ abstract class Request<T> {
                             + requiredCount + " are required"
                             + (route.isMoving ? ", both before and after a move" : ""));
         }
-        if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck() && coordinator.pauseGuard.hasPeers()) {
+        if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck(route) && coordinator.pauseGuard.hasPeers()) {
             awaitClockCheck(route);
             return null;
         }
@@ -140,7 +157,7 @@ abstract class Request<T> {
     private void awaitClockCheck(Route route) {
         isAwaitingClockCheck = true;
         enforceDeadline();
-        coordinator.pauseGuard.checkClock(verdict -> {
+        coordinator.pauseGuard.checkClock(wallOriginMicros, verdict -> {
             isAwaitingClockCheck = false;
             switch (verdict) {
                 case BEHIND -> fail(UNTRUSTED_CLOCK);

@@ -43,17 +43,32 @@ public final class ShardRouter implements DataService {
     }
 
     @Override
-    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    public void confirmClock(RequestCallback<Boolean> callback) {
+        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.readWallOriginMicros(), verdict -> {
+            switch (verdict) {
+                case CONFIRMED -> callback.onSuccess(true);
+                case BEHIND -> callback.onFailure(Request.UNTRUSTED_CLOCK);
+                case UNANSWERED -> callback.onFailure(ReadRequest.UNCONFIRMED_CLOCK);
+            }
+        });
+    }
+
+    @Override
+    public void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         if (!checkClock(callback)) {
             return;
         }
         int shard = getShard(mutation.key());
         if (shard == homeShard) {
-            home.write(mutation, consistency, callback);
+            home.write(mutation, clockDependency, consistency, callback);
         } else {
             Link link = links[shard];
-            link.outbound.execute(() ->
-                    link.coordinator.write(mutation, consistency, new ReturningCallback<>(link.inbound, callback)));
+            link.outbound.execute(() -> link.coordinator.write(
+                    mutation, clockDependency, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

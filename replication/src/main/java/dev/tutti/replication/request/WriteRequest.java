@@ -13,14 +13,18 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
     private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.HOURS.toMicros(1);
 
     private final Mutation mutation;
+    private final ClockDependency clockDependency;
     private boolean wasSent;
 
     WriteRequest(
             Coordinator coordinator,
             Mutation mutation,
+            ClockDependency clockDependency,
+            long wallOriginMicros,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
-        super(coordinator, mutation.key(), consistency, callback);
+        super(coordinator, mutation.key(), wallOriginMicros, consistency, callback);
+        this.clockDependency = clockDependency;
         this.mutation = mutation;
     }
 
@@ -92,15 +96,28 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
         return null;
     }
 
-    /** An expiry that is too early would erase the cell's previous value even if the write then fails. */
+    /**
+     * An expiry that is too early would erase the cell's previous value even if the write then fails. A timestamp needs the
+     * check only if no remote replica's response has to bring a time.
+     */
     @Override
-    boolean needsClockCheck() {
-        return mutation.hasExpiringAtom();
+    boolean needsClockCheck(Route route) {
+        return clockDependency == ClockDependency.VALUE
+                || (clockDependency == ClockDependency.TIMESTAMP
+                        && route.localSlot != Route.NO_SLOT
+                        && route.isSatisfied(consistency, 1 << route.localSlot))
+                || mutation.hasExpiringAtom();
     }
 
     @Override
     boolean dependsOnTime(ReadResult result) {
-        return true;
+        return !hasPassedClockCheck();
+    }
+
+    @Override
+    @Nullable
+    RequestFailure describeUnconfirmedClock() {
+        return clockDependency == ClockDependency.NONE ? null : describeUntrustedClock();
     }
 
     @Override

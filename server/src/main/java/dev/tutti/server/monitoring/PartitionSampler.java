@@ -4,6 +4,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ListCommand;
@@ -60,9 +61,18 @@ final class PartitionSampler implements DataService {
     }
 
     @Override
-    public void write(Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
+    public void confirmClock(RequestCallback<Boolean> callback) {
+        delegate.confirmClock(callback);
+    }
+
+    @Override
+    public void write(
+            Mutation mutation,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
         recordAccess(mutation.key());
-        delegate.write(mutation, consistency, callback);
+        delegate.write(mutation, clockDependency, consistency, callback);
     }
 
     @Override

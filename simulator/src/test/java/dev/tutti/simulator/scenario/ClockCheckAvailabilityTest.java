@@ -46,6 +46,18 @@ class ClockCheckAvailabilityTest {
         assertThat(measureTtlWrite(scenario, scenario.getNode(0))).isLessThan(Duration.ofMillis(10));
     }
 
+    @Test
+    void delaysNoTtlWriteWhileSecondNodeStarts() {
+        var scenario = new Scenario(1, 1, 1);
+        SimulatedNode joiner = scenario.cluster.addNode("rack1");
+        joiner.start();
+        scenario.simulation.runUntil(
+                () -> scenario.getNode(0).getMetadata().getNodes().size() == 2);
+        joiner.getProcess().pause();
+
+        assertThat(measureTtlWrite(scenario, scenario.getNode(0))).isLessThan(Duration.ofMillis(10));
+    }
+
     private static Duration measureTtlWrite(Scenario scenario, SimulatedNode coordinator) {
         long startNanos = scenario.simulation.getNowNanos();
         long expirySeconds = TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()) + 60;

@@ -107,6 +107,7 @@ class ClockDriftTest {
                 INSERT + "(4, 4)",
                 "BEGIN BATCH " + INSERT + "(4, 4) APPLY BATCH",
                 SELECT + " WHERE key = 1",
+                SELECT + " WHERE key = 2",
                 SELECT,
                 INSERT + "(4, 4) USING TTL 9 AND TIMESTAMP " + scenario.getTimestamp())) {
             assertThat(scenario.simulation.await(client.execute(ONE, text)).message())
@@ -118,8 +119,8 @@ class ClockDriftTest {
                 ONE, "BEGIN BATCH " + INSERT + "(6, 6) USING TIMESTAMP " + scenario.getTimestamp() + " APPLY BATCH");
         requireSuccess(
                 ONE, "BEGIN BATCH USING TIMESTAMP " + scenario.getTimestamp() + " " + INSERT + "(7, 7) APPLY BATCH");
-        assertThat(requireSuccess(ONE, SELECT + " WHERE key IN (2, 3, 4, 5, 6, 7)"))
-                .containsExactlyInAnyOrder(2, 5, 6, 7);
+        assertThat(requireSuccess(ONE, SELECT + " WHERE key IN (3, 4, 5, 6, 7)"))
+                .containsExactlyInAnyOrder(5, 6, 7);
         requireRecovery();
     }
 

@@ -141,7 +141,11 @@ class InterruptedChangeTest {
         scenario.isolateNode(survivor);
 
         assertThat(execute(survivor, ONE, INSERT).error()).isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(execute(survivor, ONE, "INSERT INTO shop.pairs (key, other) VALUES (1, 1)")
+        assertThat(execute(
+                                survivor,
+                                ONE,
+                                "INSERT INTO shop.pairs (key, other) VALUES (1, 1) USING TIMESTAMP "
+                                        + scenario.getTimestamp())
                         .message())
                 .isEmpty();
         assertThat(execute(survivor, ONE, SELECT).message()).isEmpty();

@@ -242,32 +242,6 @@ class KnownIssuesTest {
                 .containsExactly(1);
     }
 
-    @Test
-    @ExpectedFailure("value that expired during the pause")
-    void returnsNoExpiredValueAtNodeThatWasCutOffBeforeItsPause() {
-        var scenario = new Scenario(1, 3, 3);
-        CqlClient client = connectClient(scenario, 2);
-        executeStatement(scenario, client, CREATE_TABLE);
-        scenario.simulation.await(client.execute(ConsistencyLevel.ALL, INSERT_FIRST + " USING TTL 30"));
-        scenario.isolateNode(scenario.getNode(2));
-        scenario.simulation.await(client.execute(ConsistencyLevel.ONE, SELECT + " WHERE key = 1"));
-        pauseWithClocks(scenario, scenario.getNode(2));
-        scenario.simulation.getNetwork().heal();
-
-        CqlResponse response =
-                scenario.simulation.await(client.execute(ConsistencyLevel.ONE, SELECT + " WHERE key = 1"));
-
-        assertThat(response.values()).as("value that expired during the pause").isEmpty();
-    }
-
-    private static void pauseWithClocks(Scenario scenario, SimulatedNode node) {
-        node.getProcess().pause();
-        node.getMachine().getClock().setRate(0, false);
-        scenario.simulation.runFor(Duration.ofMinutes(1));
-        node.getMachine().getClock().setRate(1, false);
-        node.getProcess().resume();
-    }
-
     private static void runWithClockOffset(Scenario scenario, long offsetMicros) {
         scenario.cluster.getNodes().forEach(node -> node.getMachine().getClock().setOffsetMicros(offsetMicros));
         scenario.simulation.runFor(SETTLE_TIME);

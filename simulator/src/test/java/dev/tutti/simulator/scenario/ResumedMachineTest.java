@@ -214,11 +214,14 @@ class ResumedMachineTest {
     @Test
     void waitsForPeerOnlyOnceWhenCutOff() {
         scenario.isolateNode(resumed);
-        requireSuccess(ConsistencyLevel.ONE, SELECT);
+        requireSuccess(
+                ConsistencyLevel.ONE, UPDATE.replace("SET", "USING TIMESTAMP " + scenario.getTimestamp() + " SET"));
         long startNanos = scenario.simulation.getNowNanos();
 
-        requireSuccess(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (1)");
-        assertThat(executeStatement(ConsistencyLevel.ONE, SELECT).values()).containsExactly(1);
+        requireSuccess(
+                ConsistencyLevel.ONE,
+                "INSERT INTO music.pairs (key) VALUES (1) USING TIMESTAMP " + scenario.getTimestamp());
+        assertThat(executeStatement(ConsistencyLevel.ONE, SELECT).values()).containsExactly(2);
 
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
                 .isLessThan(Duration.ofMillis(50));

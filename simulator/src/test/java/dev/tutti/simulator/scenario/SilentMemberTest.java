@@ -70,7 +70,9 @@ class SilentMemberTest {
         assertThat(refusal.message())
                 .contains(silent.getAddress(), "cql.allow_changes_with_silent_nodes", "remove-node");
         assertThat(first.getMetadata().getSchemaVersion()).isEqualTo(schemaVersion);
-        assertThat(execute(silent, ONE, INSERT).error()).isNull();
+        assertThat(execute(silent, ONE, INSERT + " USING TIMESTAMP " + scenario.getTimestamp())
+                        .error())
+                .isNull();
 
         healNetwork();
         assertThat(execute(first, ALL, SELECT).values()).containsExactly(1);

@@ -117,7 +117,9 @@ class StaleMetadataTest {
         CqlResponse refusal = execute(current, ALL, change);
         assertThat(refusal.error()).isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(refusal.message()).contains(staleNode.getAddress());
-        assertThat(execute(stale, ONE, INSERT).error()).isNull();
+        assertThat(execute(stale, ONE, INSERT + " USING TIMESTAMP " + scenario.getTimestamp())
+                        .error())
+                .isNull();
 
         scenario.simulation.getNetwork().heal();
         scenario.converge();
