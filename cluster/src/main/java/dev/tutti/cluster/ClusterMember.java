@@ -103,7 +103,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         clockMonitor = new ClockMonitor(loop.getClock(), settings.maxClockOffset());
         clock = new ClusterClock(loop.getClock(), clockMonitor, settings.maxClockOffset());
         fetcher = new EpochFetcher(context);
-        lease = new MetadataLease(context, fetcher);
+        lease = new MetadataLease(context, fetcher, marker);
         broadcaster = new EpochBroadcaster(context, fetcher, lease, board::isAlive);
         adoptions = new AdoptionWaiter(context, broadcaster, board::isAlive);
         gossiper = new Gossiper(
@@ -194,9 +194,14 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         return CompletableFuture.runAsync(acceptor::revokeVotes, context.loop());
     }
 
-    /** The operator's override: lets the acceptor vote although its disk may have lost votes. */
+    /** The operator's override: lets the node vote and plan although its disk may have lost votes or epochs. */
     public CompletableFuture<Void> trustVotes() {
-        return CompletableFuture.runAsync(acceptor::trustVotes, context.loop());
+        return CompletableFuture.runAsync(
+                () -> {
+                    acceptor.trustVotes();
+                    lease.trustHead();
+                },
+                context.loop());
     }
 
     /** Use it on the control loop. */
@@ -409,6 +414,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     @Override
     public CompletableFuture<Boolean> waitForMetadataLease() {
         return Futures.callOn(context.loop(), lease::waitUntilValid);
+    }
+
+    @Override
+    public long getRefusedEpoch() {
+        return lease.getRefusedEpoch();
     }
 
     @Override

@@ -78,6 +78,12 @@ public interface ClusterService {
     /** Completes with true once {@link #hasMetadataLease} holds, or with false after at most 2.5 probe intervals. */
     CompletableFuture<Boolean> waitForMetadataLease();
 
+    /**
+     * Returns the latest epoch for which this node has answered that it refuses statements, or 0 once it has stored that
+     * schema and those roles. Its replicas must serve no coordinator with an earlier epoch. One volatile read.
+     */
+    long getRefusedEpoch();
+
     /** Returns whether the members that this node sees down are at least half of all and can decide epochs. */
     boolean isInMinority();
 

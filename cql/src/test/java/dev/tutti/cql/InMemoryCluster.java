@@ -134,6 +134,11 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public long getRefusedEpoch() {
+        return 0;
+    }
+
+    @Override
     public boolean isInMinority() {
         return isInMinority;
     }

@@ -148,7 +148,7 @@ final class RumorExchange {
         mergeRumors(ping.rumors());
         boolean isCursorValid = ping.knownBootId() == bootId || ping.knownSequence() == Long.MAX_VALUE;
         return CompletableFuture.completedFuture(new Ack(
-                context.getMetadata().getEpoch(),
+                Math.max(context.getMetadata().getEpoch(), lease.getRefusedEpoch()),
                 clockMonitor.getAnnouncedMicros(),
                 clusterClock.getEstimateMicros(),
                 bootId,

@@ -80,15 +80,12 @@ public final class EpochBroadcaster {
         return answer;
     }
 
-    /** An expired lease is renewed only once the schema and roles of the head are published. */
     private void answerOnceRefusing(long epoch, CompletableFuture<Adoption> answer) {
         if (answer.isDone()) {
             return;
         }
         context.loop().schedule(context.toNanos(REFUSAL_POLL_INTERVALS), () -> {
-            ClusterMetadata head = context.log().getHead();
-            if (head.getEpoch() >= epoch
-                    && (!lease.isValid(context.getNowNanos()) || head.hasSameSchemaAndRoles(context.getMetadata()))) {
+            if (lease.tryRefuseUntil(epoch)) {
                 answer.complete(new Adoption(List.of(), true));
             }
             answerOnceRefusing(epoch, answer);

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.log;
 
+import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,16 +13,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells whether this node may plan statements by its published schema and roles. A statement that changes them waits
  * only so long for a silent member, so the lease must end within that time unless the node can receive the
- * announcement and publish its epoch. Renewal is local and sends nothing. It stops in three cases:
+ * announcement and publish its epoch. Renewal is local and sends nothing. It stops in four cases:
  *
  * <ul>
  *   <li>The node knows a later schema or later roles than it can make durable, as with a full disk.
+ *   <li>The marker has an epoch for which an earlier process refused statements, and the node has not fetched it again.
  *   <li>The first peer that this process reached has a later epoch, which a full disk may have made the node forget.
  *   <li>The lease has expired, as after a pause. The node then first fetches from a majority of the acceptors. If they
  *       stay unreachable it carries on, and replicas fence its requests; see journal/stale-metadata.md.
  * </ul>
  *
- * Confined to the control loop, but for {@link #isValid}.
+ * Confined to the control loop, but for {@link #isValid} and {@link #getRefusedEpoch}.
  */
 public final class MetadataLease {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataLease.class);
@@ -42,6 +44,8 @@ public final class MetadataLease {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final StallHistory stalls = new StallHistory();
+    private final DiskMarker.Slot refusedEpochSlot;
+    private volatile long refusedEpoch;
     private volatile long expiryNanos;
     private long lastTickNanos;
     private @Nullable Confirmation confirmation;
@@ -54,12 +58,18 @@ public final class MetadataLease {
     /** The epoch of the first peer that this process reached, or 0. */
     private long firstPeerEpoch;
 
-    /** The lease starts valid, since a starting node exchanges epochs with its neighbours before it serves. */
-    public MetadataLease(MemberContext context, EpochFetcher fetcher) {
+    /**
+     * Unless marker has a refused epoch, the lease starts valid, since a starting node exchanges epochs with its
+     * neighbours before it serves.
+     */
+    public MetadataLease(MemberContext context, EpochFetcher fetcher, DiskMarker marker) {
         this.context = context;
         this.fetcher = fetcher;
+        refusedEpochSlot = marker.getSlot("refused-epoch");
+        refusedEpoch = refusedEpochSlot.getValue().orElse(0);
+        boolean lacksEpoch = refusedEpoch > context.getMetadata().getEpoch();
         lastTickNanos = context.getNowNanos();
-        expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
+        expiryNanos = lastTickNanos + context.toNanos(lacksEpoch ? -LEASE_INTERVALS : LEASE_INTERVALS);
         context.loop().scheduleRepeatedly(context.toNanos(RENEWAL_INTERVALS), this::tick);
     }
 
@@ -90,6 +100,47 @@ public final class MetadataLease {
         }
     }
 
+    /**
+     * Returns whether this node plans no statement by a schema or roles from before epoch, even after a restart of its
+     * process. A reboot erases the marker, but also leaves the node's replicas unconfirmed.
+     */
+    boolean tryRefuseUntil(long epoch) {
+        ClusterMetadata head = context.log().getHead();
+        if (head.getEpoch() < epoch) {
+            return false;
+        }
+        if (head.hasSameSchemaAndRoles(context.getMetadata())) {
+            return true;
+        }
+        // An expired lease is renewed only once the schema and roles of the head are published.
+        if (isValid(context.getNowNanos())) {
+            return false;
+        }
+        setRefusedEpoch(Math.max(refusedEpoch, epoch));
+        return true;
+    }
+
+    /** See {@link dev.tutti.cluster.ClusterService#getRefusedEpoch}. */
+    public long getRefusedEpoch() {
+        return refusedEpoch;
+    }
+
+    /** The operator's override: stops waiting for epochs after the head, whose holders may be lost. */
+    public void trustHead() {
+        long headEpoch = context.log().getHeadEpoch();
+        setRefusedEpoch(Math.min(refusedEpoch, headEpoch));
+        firstPeerEpoch = Math.min(firstPeerEpoch, headEpoch);
+    }
+
+    private void setRefusedEpoch(long epoch) {
+        refusedEpochSlot.setValue(epoch);
+        refusedEpoch = epoch;
+    }
+
+    private long getRequiredEpoch() {
+        return Math.max(firstPeerEpoch, refusedEpoch);
+    }
+
     /** Ends the lease after a pause that the monotonic clock does not show. */
     public void expire() {
         recordStall(context.getNowNanos() - MAX_UNMEASURED_PAUSE_NANOS);
@@ -114,7 +165,7 @@ public final class MetadataLease {
         if (!awaitedRenewal.isDone()) {
             LOGGER.warn(
                     "refusing statements until epoch {} is confirmed and durable",
-                    context.log().getHeadEpoch());
+                    Math.max(context.log().getHeadEpoch(), getRequiredEpoch()));
             isRefusing = true;
             renewal = null;
             awaitedRenewal.complete(false);
@@ -144,12 +195,13 @@ public final class MetadataLease {
             return;
         }
         confirmation = null;
-        if (context.log().getHeadEpoch() < firstPeerEpoch
+        if (context.log().getHeadEpoch() < getRequiredEpoch()
                 || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
             return;
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);
         isRefusing = false;
+        setRefusedEpoch(0);
         CompletableFuture<Boolean> completedRenewal = renewal;
         renewal = null;
         if (completedRenewal != null) {

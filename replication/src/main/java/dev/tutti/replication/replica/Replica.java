@@ -89,13 +89,14 @@ public final class Replica {
 
     /**
      * Returns the table, or responds and returns null unless the coordinator knew this shard's versions of the replica
-     * set, the table and the roles.
+     * set, the table and the roles, and any change of the latter two that this node could not store.
      */
     private @Nullable TableMetadata checkFence(Fence fence, PartitionKey key, int range, ReplicaResponder responder) {
         ClusterMetadata metadata = shard.metadata().get();
         TableMetadata table = metadata.getTable(key.tableId());
         // Equal epochs imply equal versions, and spare the lookup its cache misses.
         if (table != null
+                && fence.epoch() >= shard.cluster().getRefusedEpoch()
                 && (fence.epoch() == metadata.getEpoch()
                         || (metadata.getReplicaSet(table.keyspaceId(), range).version() == fence.version()
                                 && table.modificationEpoch() <= fence.epoch()

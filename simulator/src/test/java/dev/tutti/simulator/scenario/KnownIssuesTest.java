@@ -203,34 +203,6 @@ class KnownIssuesTest {
                 .containsExactly(1);
     }
 
-    @Test
-    @ExpectedFailure("rows after the restart of the full node")
-    void returnsNoTruncatedRowAfterRestartOfFullNodeBesideOldDisk() {
-        var scenario = new Scenario(1, 3, 3);
-        SimulatedNode restored = scenario.getNode(1);
-        SimulatedNode full = scenario.getNode(2);
-        CqlClient client = connectClient(scenario, 0);
-        executeStatement(scenario, client, CREATE_TABLE);
-        scenario.simulation.await(client.execute(ConsistencyLevel.ALL, INSERT_FIRST));
-        var image = restored.getMachine().getDisk().createImage();
-        full.getMachine().getDisk().setCapacityBytes(0);
-        executeStatement(scenario, client, "TRUNCATE music.pairs");
-
-        scenario.getNode(0).getMachine().losePower();
-        restored.getMachine().losePower();
-        full.getMachine().killProcess();
-        full.getMachine().getDisk().setCapacityBytes(1L << 40);
-        restored.getMachine().getDisk().restore(image);
-        restored.start();
-        full.start();
-        scenario.simulation.runFor(SETTLE_TIME);
-
-        var read = connectClient(scenario, 2).execute(ConsistencyLevel.ONE, SELECT + " WHERE key = 1");
-        assertThat(scenario.simulation.await(read).values())
-                .as("rows after the restart of the full node")
-                .isEmpty();
-    }
-
     private static void assertLateTruncateKeepsWrite(Scenario scenario, CqlClient truncatingClient, long sendMicros) {
         CqlClient client = connectClient(scenario, 1);
         executeStatement(scenario, client, INSERT_FIRST);

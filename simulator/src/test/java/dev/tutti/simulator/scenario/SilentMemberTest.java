@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.statement.CqlResponse;
@@ -166,6 +167,91 @@ class SilentMemberTest {
             assertThat(execute(first, change)).as(change).isEqualTo(SUCCESS);
             assertThat(execute(silent, ONE, SELECT).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            false | TRUNCATE shop.pairs
+            true | TRUNCATE shop.pairs
+            false | DROP TABLE shop.pairs
+            false | REVOKE ALL ON KEYSPACE shop FROM player
+            true | REVOKE ALL ON KEYSPACE shop FROM player
+            """)
+    void servesNoOldSchemaOrRightAfterRestartOfFullMemberBesideOldDisk(boolean isReboot, String change) {
+        startCluster(3, 3, false);
+        loseChangeOnTwoMembers(change);
+        if (isReboot) {
+            silent.getMachine().losePower();
+        }
+        startNodes(second, silent);
+
+        requireRefusalOfRole(second);
+        requireRefusalOfRole(silent);
+
+        startNodes(first);
+        for (SimulatedNode node : List.of(second, silent)) {
+            assertThat(executeAsRole(node, SELECT).values()).isEmpty();
+            requireSuccess(node, "SELECT key FROM system.local");
+        }
+    }
+
+    /** The coordinator's first peer has an old disk too, so only the replica can refuse. */
+    @Test
+    void servesNoStaleCoordinatorFromReplicaOfRestartedFullMember() {
+        startCluster(4, 4, false);
+        SimulatedNode third = scenario.getNode(2);
+        var image = third.getMachine().getDisk().createImage();
+        loseChangeOnTwoMembers("TRUNCATE shop.pairs");
+        third.getMachine().losePower();
+        third.getMachine().getDisk().restore(image);
+        startNodes(second, third);
+        startNodes(silent);
+
+        assertThat(execute(second, ONE, SELECT).values()).isEmpty();
+        assertThat(execute(second, ONE, INSERT).error()).isNotNull();
+    }
+
+    @Test
+    void stopsWaitingForLostChangeAfterTrustDisk() {
+        startCluster(3, 3, false);
+        loseChangeOnTwoMembers("TRUNCATE shop.pairs");
+        startNodes(second, silent);
+        assertThat(execute(silent, ONE, SELECT).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+
+        scenario.simulation.await(silent.call(DataNode::overrideReadReadiness));
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(execute(silent, ONE, SELECT).values()).containsExactly(1);
+    }
+
+    /** Stops the first, second and last node. The last was too full to store change, and the second has lost it. */
+    private void loseChangeOnTwoMembers(String change) {
+        assertThat(execute(first, ALL, INSERT)).isEqualTo(SUCCESS);
+        var image = second.getMachine().getDisk().createImage();
+        silent.getMachine().getDisk().setCapacityBytes(0);
+        assertThat(execute(first, change)).isEqualTo(SUCCESS);
+        first.getMachine().losePower();
+        second.getMachine().losePower();
+        second.getMachine().getDisk().restore(image);
+        silent.getMachine().killProcess();
+        silent.getMachine().getDisk().clearFaults();
+    }
+
+    private void startNodes(SimulatedNode... nodes) {
+        List.of(nodes).forEach(SimulatedNode::start);
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    private void requireRefusalOfRole(SimulatedNode node) {
+        for (String text : List.of(SELECT, INSERT)) {
+            assertThat(executeAsRole(node, text).error())
+                    .as("%s at %s", text, node)
+                    .isNotNull();
+        }
+    }
+
+    private CqlResponse executeAsRole(SimulatedNode node, String text) {
+        return scenario.simulation.await(frontEnds.connect(node, 0, "player").execute(ONE, text));
     }
 
     @ParameterizedTest
