@@ -9,6 +9,6 @@
 **Fix.** A seed answers a disk that has lost its metadata only once enough other acceptors to intersect every majority report no later epoch.
 That also keeps a stale seed from telling a recent member to empty its directory.
 
-**Cost.** Such a node does not start while too few of the other acceptors answer: it needs two of three, or three of five. By the code, two such acceptors of three therefore wait for `tutti recover-metadata`.
+**Cost.** Such a node does not start while too few of the other acceptors answer: it needs two of three, or three of five. That [blocked two cases needlessly](bug-lost-metadata-not-supplied.md).
 
 **Test.** `OldDiskAfterRingChangeTest.keepsRangesWhenDamagedMetadataIsFetchedBesideStaleSeed`.

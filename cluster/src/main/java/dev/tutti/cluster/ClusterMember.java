@@ -36,6 +36,7 @@ import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.IntentCoordinator;
 import dev.tutti.cluster.paxos.LateWriteDetector;
 import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.cluster.paxos.VoteStore;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -71,6 +72,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final LateWriteDetector lateWrites;
     private final MetadataLease lease;
     private final Gossiper gossiper;
+    private final ForeignClusterCheck foreignClusterCheck;
+    private final SoleAcceptorGuard soleAcceptorGuard;
     private final Acceptor acceptor;
     private final Relocator relocator;
     private final Proposer proposer;
@@ -85,11 +88,6 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     private ClusterMember(
             EventLoop loop, Rpc rpc, ClusterSettings settings, Bootstrap.Result bootstrap, DiskMarker marker) {
-        marker.bindDisk(bootstrap.localNode().diskId());
-        bootstrap
-                .log()
-                .setDurabilityListener(
-                        marker.trackPosition("epoch", bootstrap.log().getHeadEpoch())::setValue);
         localNode = bootstrap.localNode();
         startKind = bootstrap.startKind();
         isNewDisk = bootstrap.isNewDisk();
@@ -106,27 +104,30 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         lease = new MetadataLease(context, fetcher, marker);
         broadcaster = new EpochBroadcaster(context, fetcher, lease, board::isAlive);
         adoptions = new AdoptionWaiter(context, broadcaster, board::isAlive);
-        gossiper = new Gossiper(
-                context,
-                fetcher,
-                lease,
-                board,
-                clockMonitor,
-                clock,
-                new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally));
+        foreignClusterCheck =
+                new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally);
+        gossiper = new Gossiper(context, fetcher, lease, board, clockMonitor, clock, foreignClusterCheck);
         clock.setPauseListener(() -> loop.execute(() -> {
             lease.expire();
             gossiper.pingNeighbours();
         }));
         proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isWallTimeTrusted, clock);
+        soleAcceptorGuard = new SoleAcceptorGuard(
+                context,
+                fetcher,
+                bootstrap.evidence(),
+                settings.seeds(),
+                bootstrap.storedVote().isDamaged());
         acceptor = new Acceptor(
                 context,
                 fetcher,
                 proposer,
                 new VoteStore(bootstrap.voteFile(), bootstrap.storedVote(), marker),
+                soleAcceptorGuard,
                 bootstrap.isNewDisk(),
                 settings.trustsTimedDiskProofs(),
                 board::isAlive);
+        isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         lateWrites = new LateWriteDetector(context);
@@ -179,7 +180,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
             int shardCount,
             Consumer<ClusterMember> relocationListener) {
         return new Bootstrap(controlLoop, rpc, fileSystem, directory, settings, shardCount)
-                .run()
+                .run(marker)
                 .thenCompose(bootstrap -> new ClusterMember(controlLoop, rpc, settings, bootstrap, marker)
                         .startMember(settings, relocationListener));
     }
@@ -222,7 +223,8 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
-        AdmissionService.register(context, proposer, acceptor);
+        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard);
+        foreignClusterCheck.startSeedProbes();
         Activator.start(context, proposer, board);
         DepartureCompleter.start(context, proposer);
         CreationTimeCorrector.start(context, proposer, board::isAlive);
@@ -428,8 +430,10 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     private void updateMinority() {
         ClusterMetadata metadata = getMetadata();
-        isInMinority = !proposer.hasLiveMajority(metadata)
-                && 2 * board.getDownNodeIds().size() >= metadata.getNodes().size();
+        isInMinority = soleAcceptorGuard.mayLackLaterEpoch()
+                || (!proposer.hasLiveMajority(metadata)
+                        && 2 * board.getDownNodeIds().size()
+                                >= metadata.getNodes().size());
     }
 
     @Override

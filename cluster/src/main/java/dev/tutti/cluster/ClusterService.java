@@ -84,7 +84,10 @@ public interface ClusterService {
      */
     long getRefusedEpoch();
 
-    /** Returns whether the members that this node sees down are at least half of all and can decide epochs. */
+    /**
+     * Returns whether the members that this node sees down are at least half of all and can decide epochs, or this node
+     * is the only acceptor of an epoch that may be obsolete.
+     */
     boolean isInMinority();
 
     /**

@@ -12,6 +12,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.Proposer;
+import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
@@ -28,16 +29,18 @@ public final class AdmissionService {
     private final MemberContext context;
     private final Proposer proposer;
     private final Acceptor acceptor;
+    private final SoleAcceptorGuard guard;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    private AdmissionService(MemberContext context, Proposer proposer, Acceptor acceptor) {
+    private AdmissionService(MemberContext context, Proposer proposer, Acceptor acceptor, SoleAcceptorGuard guard) {
         this.context = context;
         this.proposer = proposer;
         this.acceptor = acceptor;
+        this.guard = guard;
     }
 
-    public static void register(MemberContext context, Proposer proposer, Acceptor acceptor) {
-        var service = new AdmissionService(context, proposer, acceptor);
+    public static void register(MemberContext context, Proposer proposer, Acceptor acceptor, SoleAcceptorGuard guard) {
+        var service = new AdmissionService(context, proposer, acceptor, guard);
         context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
     }
 
@@ -56,6 +59,7 @@ public final class AdmissionService {
             return CompletableFuture.completedFuture(createAdmission());
         }
         if (request.replacedAddress() == null) {
+            guard.recordAnswer(request.candidate().address());
             return proposeJoin(request.candidate());
         }
         NodeInfo replaced = metadata.getNodeByAddress(request.replacedAddress());
@@ -73,7 +77,7 @@ public final class AdmissionService {
                 return CompletableFuture.completedFuture(AdmissionResponse.of(
                         Verdict.RETRY, "the other metadata acceptors have not confirmed its epoch; start them"));
             }
-            return context.getMetadata().getNodeByDiskId(diskId) == null
+            return context.log().getHead().getNodeByDiskId(diskId) == null
                     ? refuse("this data directory is no longer a member's; empty it to join as a new node")
                     : CompletableFuture.completedFuture(createAdmission());
         });

@@ -6,10 +6,12 @@ import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.log.DurableFile;
 import dev.tutti.cluster.log.MetadataLog;
+import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.paxos.EpochEvidence;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -34,7 +36,8 @@ public final class Bootstrap {
             StartKind startKind,
             boolean isNewDisk,
             DurableFile voteFile,
-            DurableFile.Reading storedVote) {}
+            DurableFile.Reading storedVote,
+            EpochEvidence evidence) {}
 
     /** @param clusterId null until the disk is admitted, and so while it holds no data */
     record DiskIdentity(long diskId, @Nullable UUID clusterId) {}
@@ -64,8 +67,8 @@ public final class Bootstrap {
         voteFile = new DurableFile(loop, fileSystem, directory.resolve("vote"));
     }
 
-    /** Fails with {@link MembershipException} if the node may not be a member. */
-    public CompletableFuture<Result> run() {
+    /** Binds marker to the disk. Fails with {@link MembershipException} if the node may not be a member. */
+    public CompletableFuture<Result> run(DiskMarker marker) {
         return loop.submitBlocking(WorkClass.LOG, () -> {
                     fileSystem.createDirectories(directory);
                     // The last process may have been killed between creating or renaming an entry and syncing its
@@ -76,7 +79,8 @@ public final class Bootstrap {
                 })
                 .thenCompose(stored -> {
                     DiskIdentity identity = loadIdentity(stored);
-                    return loadSnapshot(stored, identity).thenCompose(snapshot -> finish(stored, identity, snapshot));
+                    return loadSnapshot(stored, identity, marker)
+                            .thenCompose(snapshot -> finish(stored, identity, snapshot, marker));
                 });
     }
 
@@ -93,27 +97,38 @@ public final class Bootstrap {
         return new DiskIdentity(loop.getRandom().nextLong(), null);
     }
 
-    private CompletableFuture<byte[]> loadSnapshot(Stored stored, DiskIdentity identity) {
+    private CompletableFuture<byte[]> loadSnapshot(Stored stored, DiskIdentity identity, DiskMarker marker) {
         if (stored.metadata().content() != null) {
             return CompletableFuture.completedFuture(stored.metadata().content());
         }
+        // A disk that may be refused admission must not erase the marker of a member's disk.
+        EpochEvidence evidence =
+                loadEvidence(stored, identity, identity.clusterId() == null ? DiskMarker.createVolatile() : marker);
         // The disk id is durable before any seed hears of it, so a crash while joining resumes as the same node.
         return identityFile
                 .write(Cbor.encode(identity))
-                .thenCompose(_ -> new SeedClient(loop, rpc, settings, createCandidate(identity), identity.clusterId())
+                .thenCompose(_ -> new SeedClient(
+                                loop, rpc, settings, createCandidate(identity), identity.clusterId(), evidence)
                         .obtainSnapshot())
                 .thenCompose(snapshot -> metadataFile.write(snapshot).thenApply(_ -> snapshot));
     }
 
-    private CompletableFuture<Result> finish(Stored stored, DiskIdentity identity, byte[] snapshot) {
+    private static EpochEvidence loadEvidence(Stored stored, DiskIdentity identity, DiskMarker marker) {
+        marker.bindDisk(identity.diskId());
+        return new EpochEvidence(marker, stored.vote());
+    }
+
+    private CompletableFuture<Result> finish(Stored stored, DiskIdentity identity, byte[] snapshot, DiskMarker marker) {
         var log = new MetadataLog(loop, metadataFile, snapshot);
         ClusterMetadata metadata = log.getMetadata();
         Candidate candidate = createCandidate(identity);
         NodeInfo node = requireMember(metadata, candidate);
+        EpochEvidence evidence = loadEvidence(stored, identity, marker);
+        evidence.trackEpochs(log);
         boolean isNewDisk = stored.identity().content() == null;
         if (identity.clusterId() != null) {
-            return CompletableFuture.completedFuture(
-                    new Result(log, node, candidate, StartKind.RESTARTED, isNewDisk, voteFile, stored.vote()));
+            return CompletableFuture.completedFuture(new Result(
+                    log, node, candidate, StartKind.RESTARTED, isNewDisk, voteFile, stored.vote(), evidence));
         }
         StartKind startKind = node.isReplacement()
                 ? StartKind.REPLACED
@@ -121,7 +136,8 @@ public final class Bootstrap {
         return identityFile
                 .write(Cbor.encode(new DiskIdentity(
                         identity.diskId(), metadata.getIdentity().id())))
-                .thenApply(_ -> new Result(log, node, candidate, startKind, isNewDisk, voteFile, stored.vote()));
+                .thenApply(
+                        _ -> new Result(log, node, candidate, startKind, isNewDisk, voteFile, stored.vote(), evidence));
     }
 
     private Candidate createCandidate(DiskIdentity identity) {
@@ -163,7 +179,7 @@ public final class Bootstrap {
         return new MembershipException(
                 "this node was removed from cluster " + metadata.getIdentity().name()
                         + " or replaced, by epoch=" + metadata.getEpoch() + ", and its data could undo deletes; "
-                        + "empty the data directory to join as a new node");
+                        + "empty the data directory to join as a new node, and name a member in --seeds");
     }
 
     private static void requireUnchanged(String parameter, Object recorded, Object configured) {

@@ -5,9 +5,13 @@ import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +24,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ForeignClusterCheck implements Gossiper.ForeignClusterListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(ForeignClusterCheck.class);
+
+    /** Tells a seed that is no member of the sender's cluster that this cluster exists. The answer is whether it stops. */
+    private static final RpcMethod<ClusterIdentity, Boolean> PROBE_SEED =
+            new RpcMethod<>("cluster.probeSeed", ClusterIdentity.class, Boolean.class);
 
     private final MemberContext context;
     private final List<String> seeds;
@@ -38,18 +46,49 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
         this.stopListener = stopListener;
     }
 
+    /** Gossip probes only members, but a seed that has left founds a cluster too once its disk is emptied. */
+    public void startSeedProbes() {
+        context.rpc()
+                .register(
+                        PROBE_SEED,
+                        (sender, identity) ->
+                                CompletableFuture.completedFuture(handleSeedProbe(sender.address(), identity)));
+        context.loop().scheduleRepeatedly(context.intervalNanos(), this::probeFormerSeeds);
+    }
+
+    private void probeFormerSeeds() {
+        ClusterMetadata metadata = context.getMetadata();
+        if (metadata.getAcceptorIds().contains(context.localNodeId())) {
+            for (String seed : seeds) {
+                if (metadata.getNodeByAddress(seed) == null) {
+                    var _ = context.rpc()
+                            .call(
+                                    Endpoint.ofControl(seed),
+                                    PROBE_SEED,
+                                    metadata.getIdentity(),
+                                    context.intervalNanos());
+                }
+            }
+        }
+    }
+
+    private boolean handleSeedProbe(String senderAddress, ClusterIdentity sender) {
+        boolean mustStop = !context.getClusterId().equals(sender.id())
+                && isUnused()
+                && isLaterClusterOfSameName(sender.name(), sender.foundingMicros());
+        if (mustStop) {
+            stopListener.accept(new MembershipException(describeSecondCluster(senderAddress)
+                    + " that names this address as a seed; empty the data directory and start with --seeds "
+                    + senderAddress + ", or with another cluster_name for a separate cluster"));
+        }
+        return mustStop;
+    }
+
     @Override
     public void handleForeignCluster(String senderAddress, @Nullable String clusterName, long foundingMicros) {
-        ClusterIdentity identity = context.getMetadata().getIdentity();
-        // The start that founded the cluster is later than the other founding, even if its clock says otherwise.
-        boolean isYounger = startKind == StartKind.FOUNDED || identity.foundingMicros() > foundingMicros;
-        boolean isUnused = context.getMetadata().getKeyspaces().isEmpty();
-        if (isYounger
-                && (isUnused || isSoleFounder())
-                && (clusterName == null || clusterName.equals(identity.name()))) {
-            stopListener.accept(new MembershipException("this node "
-                    + (startKind == StartKind.JOINED ? "joined" : "founded") + " a new cluster, but " + senderAddress
-                    + " belongs to an existing one with a member at this address; empty the data directory and start"
+        if (isLaterClusterOfSameName(clusterName, foundingMicros) && (isUnused() || isSoleFounder())) {
+            stopListener.accept(new MembershipException(describeSecondCluster(senderAddress)
+                    + " with a member at this address; empty the data directory and start"
                     + " with --replace and --seeds " + senderAddress
                     + ", or stop that node if its cluster is obsolete"));
         } else if (reportedAddresses.add(senderAddress)) {
@@ -58,6 +97,22 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
                     senderAddress,
                     clusterName);
         }
+    }
+
+    private boolean isLaterClusterOfSameName(@Nullable String clusterName, long foundingMicros) {
+        ClusterIdentity identity = context.getMetadata().getIdentity();
+        // The start that founded the cluster is later than the other founding, even if its clock says otherwise.
+        boolean isYounger = startKind == StartKind.FOUNDED || identity.foundingMicros() > foundingMicros;
+        return isYounger && (clusterName == null || clusterName.equals(identity.name()));
+    }
+
+    private boolean isUnused() {
+        return context.getMetadata().getKeyspaces().isEmpty();
+    }
+
+    private String describeSecondCluster(String senderAddress) {
+        return "this node " + (startKind == StartKind.JOINED ? "joined" : "founded") + " a new cluster, but "
+                + senderAddress + " belongs to an existing one";
     }
 
     /** Other seeds excuse only the start that founded the cluster, in which all of them have reported empty disks. */

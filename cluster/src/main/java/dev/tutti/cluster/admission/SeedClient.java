@@ -8,6 +8,7 @@ import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.paxos.EpochEvidence;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
@@ -43,6 +44,7 @@ final class SeedClient {
     private final Rpc rpc;
     private final ClusterSettings settings;
     private final AdmissionRequest request;
+    private final EpochEvidence evidence;
     private final List<String> otherSeeds;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final Map<String, String> loggedReasons = new HashMap<>();
@@ -50,10 +52,17 @@ final class SeedClient {
     private double retryIntervals = MIN_RETRY_INTERVALS;
     private long lastAnswerNanos;
 
-    SeedClient(EventLoop loop, Rpc rpc, ClusterSettings settings, Candidate candidate, @Nullable UUID formerClusterId) {
+    SeedClient(
+            EventLoop loop,
+            Rpc rpc,
+            ClusterSettings settings,
+            Candidate candidate,
+            @Nullable UUID formerClusterId,
+            EpochEvidence evidence) {
         this.loop = loop;
         this.rpc = rpc;
         this.settings = settings;
+        this.evidence = evidence;
         request = new AdmissionRequest(
                 settings.clusterName(), settings.dataCenter(), candidate, settings.replacedAddress(), formerClusterId);
         otherSeeds = new ArrayList<>(settings.seeds());
@@ -77,11 +86,30 @@ final class SeedClient {
                         null,
                         loop.getClock().getWallMicros())));
         rpc.register(
-                AdmissionProtocol.CONFIRM_DISK,
-                (_, diskId) -> CompletableFuture.completedFuture(
-                        !result.isDone() && diskId == request.candidate().diskId()));
+                AdmissionProtocol.CONFIRM_DISK, (_, diskId) -> CompletableFuture.completedFuture(isWaitingAs(diskId)));
+        rpc.register(
+                EpochEvidence.GET_LATEST_EPOCH,
+                (_, diskId) -> CompletableFuture.completedFuture(isWaitingAs(diskId) ? evidence.getLatestEpoch() : 0L));
         askSeed(0, true);
         return result;
+    }
+
+    private boolean isWaitingAs(long diskId) {
+        return !result.isDone() && diskId == request.candidate().diskId();
+    }
+
+    /** Turns the admission of a disk that has lost its metadata into RETRY if the snapshot may be stale. */
+    private AdmissionResponse checkSnapshot(AdmissionResponse response) {
+        if (response.snapshot() == null || request.formerClusterId() == null) {
+            return response;
+        }
+        return evidence.recoverSnapshot(response.snapshot(), request.candidate().diskId())
+                .map(snapshot -> new AdmissionResponse(Verdict.ADMITTED, "", snapshot, 0))
+                .orElseGet(
+                        () -> AdmissionResponse.of(
+                                Verdict.RETRY,
+                                "this node is the only metadata acceptor of its epoch, and may have decided a later one; start"
+                                        + " all other members, and if this persists, run `tutti recover-metadata` on that seed"));
     }
 
     private boolean isNewNode() {
@@ -98,7 +126,7 @@ final class SeedClient {
         loop.requireSuccess(rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
                 .thenApply(response -> {
                     lastAnswerNanos = loop.getClock().getMonotonicNanos();
-                    return response;
+                    return checkSnapshot(response);
                 })
                 .exceptionally(failure -> AdmissionResponse.of(
                         Verdict.RETRY, String.valueOf(Futures.unwrap(failure).getMessage())))

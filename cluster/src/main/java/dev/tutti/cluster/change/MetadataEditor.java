@@ -37,13 +37,19 @@ public final class MetadataEditor {
     }
 
     /** Returns base as a later epoch, all of whose acceptors are alive. */
-    public static ClusterMetadata recover(ClusterMetadata base, long epoch, List<Integer> downNodeIds) {
+    public static ClusterMetadata recover(
+            ClusterMetadata base, long epoch, List<Integer> downNodeIds, int localNodeId) {
         var draft = new Draft(base.getSnapshot(), epoch, 0, 0, downNodeIds);
         List<NodeInfo> liveNodes = base.getNodes().stream()
                 .filter(node -> node.state() != NodeState.REMOVING && !draft.isDown(node))
                 .toList();
         Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
         draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, draft.acceptorIds);
+        if (draft.acceptorIds.size() == 1) {
+            // Another node may be too full to vote, whereas this one has to store the epoch for the recovery to
+            // succeed.
+            draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, List.of(localNodeId));
+        }
         return new ClusterMetadata(draft.toSnapshot());
     }
 

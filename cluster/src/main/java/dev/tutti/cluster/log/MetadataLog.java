@@ -74,7 +74,7 @@ public final class MetadataLog {
         return head.getEpoch();
     }
 
-    ClusterMetadata getHead() {
+    public ClusterMetadata getHead() {
         return head;
     }
 
@@ -107,6 +107,11 @@ public final class MetadataLog {
     /** Completes once the present head is published. */
     public CompletableFuture<Void> waitUntilPublished() {
         return headPublication;
+    }
+
+    /** Completes once the head has been written again, which a full disk delays. */
+    public CompletableFuture<Void> rewriteHead() {
+        return file.write(encodedHead);
     }
 
     Delta createDelta(long knownEpoch, boolean needsSnapshot) {

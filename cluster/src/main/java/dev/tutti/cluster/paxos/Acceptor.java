@@ -8,13 +8,15 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +42,15 @@ public final class Acceptor {
     private final boolean trustsTimedDiskProofs;
     private final IntPredicate isAlive;
     private final AcceptorFence fence;
+    private final SoleAcceptorGuard guard;
 
     private final long startNanos;
     /** Declared by proposers since the last recovery attempt. */
     private final Set<Integer> lostNodeIds = new HashSet<>();
 
     private Vote vote;
+    private ClusterMetadata lastPublished;
+    private boolean hasLostVote;
     private boolean isWatchingEntry;
     private boolean isRecovering;
     private boolean hasRefusedBallot;
@@ -56,6 +61,7 @@ public final class Acceptor {
             EpochFetcher fetcher,
             Proposer proposer,
             VoteStore store,
+            SoleAcceptorGuard guard,
             boolean isNewDisk,
             boolean trustsTimedDiskProofs,
             IntPredicate isAlive) {
@@ -63,6 +69,7 @@ public final class Acceptor {
         this.fetcher = fetcher;
         this.proposer = proposer;
         this.store = store;
+        this.guard = guard;
         this.trustsTimedDiskProofs = trustsTimedDiskProofs;
         this.isAlive = isAlive;
         fence = new AcceptorFence(store::recordCompleteEpoch);
@@ -72,9 +79,20 @@ public final class Acceptor {
         vote = store.getRecoveredVote();
         startNanos = context.getNowNanos();
         context.register(PaxosProtocol.VOTE, this::handleRequest);
-        context.log().addListener(_ -> maybeStartRecovery());
+        lastPublished = context.getMetadata();
+        context.log().addListener(this::handleMetadata);
         maybeStartRecovery();
         watchAcceptedEntry();
+    }
+
+    /** An only acceptor confirms its own votes. A successor of its epoch that it has not accepted refutes that. */
+    private void handleMetadata(ClusterMetadata metadata) {
+        if (guard.isSoleAcceptor(lastPublished) && !store.hasSavedEntry(lastPublished.getEpoch() + 1)) {
+            hasLostVote = true;
+            fence.revokeProofs();
+        }
+        lastPublished = metadata;
+        maybeStartRecovery();
     }
 
     /** Returns whether this node is an acceptor of the next epoch, but may not vote yet. */
@@ -85,7 +103,9 @@ public final class Acceptor {
 
     /** See {@link dev.tutti.cluster.marker.MarkerVoter#confirmVotes}. */
     public void confirmVotes(BooleanSupplier isProofValid) {
-        fence.setMarkerProof(store.getInheritedCompleteEpoch(), isProofValid);
+        if (!hasLostVote) {
+            fence.setMarkerProof(store.getInheritedCompleteEpoch(), isProofValid);
+        }
     }
 
     /** See {@link dev.tutti.cluster.marker.MarkerVoter#revokeVotes}. */
@@ -97,43 +117,80 @@ public final class Acceptor {
     /** See {@link dev.tutti.cluster.ClusterMember#trustVotes}. */
     public void trustVotes() {
         fence.liftFrom(0);
+        guard.trustEpoch();
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#confirmLatestEpoch}. */
     public CompletableFuture<Boolean> confirmLatestEpoch(long epoch) {
         ClusterMetadata base = context.getMetadata();
-        if (base.getEpoch() != epoch) {
+        if (base.getEpoch() != epoch || guard.mayLackLaterEpoch()) {
             return CompletableFuture.completedFuture(false);
         }
-        return checkOtherAcceptors(
-                base,
-                id -> id != context.localNodeId(),
-                response -> response.vote().entry() == null);
+        return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
+            // A full disk keeps an entry pending indefinitely. Without a majority of saved copies it is not decided.
+            boolean hasPendingEntry =
+                    responses.stream().anyMatch(response -> response.vote().entry() != null);
+            List<Integer> confirmingIds = responses.stream()
+                    .filter(response -> !hasPendingEntry || (response.lacksSavedEntry() && !response.isFenced()))
+                    .map(VoteResponse::acceptorId)
+                    .toList();
+            boolean isLatest = hasNoLaterHead(base, responses)
+                    && !(hasPendingEntry && guard.isSoleAcceptor(base))
+                    && intersectsEveryMajority(base, id -> id != context.localNodeId(), confirmingIds);
+            if (isLatest) {
+                guard.recordConfirmation();
+            }
+            return isLatest;
+        });
     }
 
     /**
-     * Confirms that no other acceptor has a later epoch than this node, for the disk that has lost its metadata. A
-     * pending vote does not count, since deciding it may need that disk's node.
+     * Confirms that no other acceptor has a later epoch than this node's head, for the disk that has lost its metadata.
+     * A pending vote does not count, since deciding it may need that disk's node.
      */
     public CompletableFuture<Boolean> confirmHeadForDisk(long diskId) {
-        ClusterMetadata base = context.getMetadata();
+        if (guard.mayLackLaterEpoch()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        ClusterMetadata base = context.log().getHead();
         NodeInfo node = base.getNodeByDiskId(diskId);
-        return checkOtherAcceptors(base, id -> node == null || id != node.id(), _ -> true);
+        return PaxosProtocol.inquireAcceptors(context, base)
+                .thenCombine(findAcceptorsWithoutMetadata(base), (responses, waitingIds) -> {
+                    List<Integer> confirmingIds = Stream.concat(
+                                    responses.stream().map(VoteResponse::acceptorId), waitingIds.stream())
+                            .toList();
+                    return hasNoLaterHead(base, responses)
+                            && intersectsEveryMajority(base, id -> node == null || id != node.id(), confirmingIds);
+                });
     }
 
-    /** Returns whether enough of the acceptors that satisfy isOther have no epoch after base, and satisfy condition. */
-    private CompletableFuture<Boolean> checkOtherAcceptors(
-            ClusterMetadata base, IntPredicate isOther, Predicate<VoteResponse> condition) {
-        long otherCount = base.getAcceptorIds().stream().filter(isOther::test).count();
-        // This many of them include a member of every majority, other than the excluded node.
-        long requiredCount = Math.min(otherCount, base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
-        return PaxosProtocol.inquireAcceptors(context, base).thenApply(responses -> {
-            long responseCount = responses.stream()
-                    .filter(response -> isOther.test(response.acceptorId()))
-                    .count();
-            return responseCount >= requiredCount
-                    && responses.stream().allMatch(condition.and(response -> response.headEpoch() <= base.getEpoch()));
-        });
+    /** Returns the acceptors that wait for their lost metadata, and have evidence that they took no part in an epoch after base. */
+    private CompletableFuture<List<Integer>> findAcceptorsWithoutMetadata(ClusterMetadata base) {
+        return Futures.collect(base.getAcceptorIds().stream()
+                        .map(id -> context.rpc()
+                                .call(
+                                        context.getControlEndpoint(base, id),
+                                        EpochEvidence.GET_LATEST_EPOCH,
+                                        base.requireNode(id).diskId(),
+                                        context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS))
+                                .exceptionally(_ -> 0L)
+                                .thenApply(epoch -> Optional.of(id).filter(_ -> epoch > 0 && epoch <= base.getEpoch())))
+                        .toList())
+                .thenApply(ids -> ids.stream().flatMap(Optional::stream).toList());
+    }
+
+    private static boolean hasNoLaterHead(ClusterMetadata base, List<VoteResponse> responses) {
+        return responses.stream().allMatch(response -> response.headEpoch() <= base.getEpoch());
+    }
+
+    /** Returns whether confirmingIds include a member of every majority, other than the node that isOther excludes. */
+    private static boolean intersectsEveryMajority(
+            ClusterMetadata base, IntPredicate isOther, List<Integer> confirmingIds) {
+        List<Integer> otherIds =
+                base.getAcceptorIds().stream().filter(isOther::test).toList();
+        int requiredCount =
+                Math.min(otherIds.size(), base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
+        return otherIds.stream().filter(confirmingIds::contains).count() >= requiredCount;
     }
 
     private CompletableFuture<VoteResponse> handleRequest(Endpoint sender, VoteRequest request) {
@@ -145,12 +202,8 @@ public final class Acceptor {
         if (request.ballot() == null
                 && headEpoch > context.getMetadata().getEpoch()
                 && vote.epoch() < request.epoch()) {
-            return CompletableFuture.completedFuture(new VoteResponse(
-                    context.localNodeId(),
-                    headEpoch,
-                    false,
-                    fence.isFenced(request.epoch()),
-                    Vote.createEmpty(request.epoch())));
+            return CompletableFuture.completedFuture(
+                    createResponse(false, fence.isFenced(request.epoch()), Vote.createEmpty(request.epoch())));
         }
         return fetcher.fetchEpoch(request.epoch() - 1, sender.address()).thenCompose(_ -> castVote(request));
     }
@@ -159,8 +212,7 @@ public final class Acceptor {
         long epoch = request.epoch();
         long headEpoch = context.log().getHeadEpoch();
         if (headEpoch >= epoch || vote.epoch() > epoch) {
-            return CompletableFuture.completedFuture(
-                    new VoteResponse(context.localNodeId(), headEpoch, false, true, Vote.createEmpty(epoch)));
+            return CompletableFuture.completedFuture(createResponse(false, true, Vote.createEmpty(epoch)));
         }
         enterInstance(epoch);
         Ballot ballot = request.ballot();
@@ -172,13 +224,22 @@ public final class Acceptor {
                 // The marker's proof may have been withdrawn since the last attempt.
                 maybeStartRecovery();
             }
-            return CompletableFuture.completedFuture(
-                    new VoteResponse(context.localNodeId(), headEpoch, false, isFenced, vote));
+            return CompletableFuture.completedFuture(createResponse(false, isFenced, vote));
         }
         vote = vote.merge(new Vote(epoch, ballot, request.entry() == null ? Ballot.NONE : ballot, request.entry()));
         watchAcceptedEntry();
-        var response = new VoteResponse(context.localNodeId(), headEpoch, true, false, vote);
+        VoteResponse response = createResponse(true, false, vote);
         return store.saveVote(vote).thenApply(_ -> response);
+    }
+
+    private VoteResponse createResponse(boolean isGranted, boolean isFenced, Vote reported) {
+        return new VoteResponse(
+                context.localNodeId(),
+                context.log().getHeadEpoch(),
+                isGranted,
+                isFenced,
+                reported,
+                !store.hasSavedEntry(reported.epoch()));
     }
 
     /** A proposer may die between the decision and its broadcast. Any later proposal completes its entry first. */
@@ -223,6 +284,7 @@ public final class Acceptor {
             endRecoveryAttempt();
             return;
         }
+        guard.fetchLaterEpoch();
         context.loop()
                 .requireSuccess(PaxosProtocol.inquireAcceptors(context, base)
                         .thenCompose(responses -> mergePeerVotes(
@@ -246,13 +308,19 @@ public final class Acceptor {
                 context.getControlEndpoint(base, response.acceptorId()).address()));
         enterInstance(epoch);
         boolean isDecided = vote.epoch() > epoch || responses.stream().anyMatch(peer -> peer.headEpoch() >= epoch);
-        if (isDecided || !isEvidenceSufficient(base, responses)) {
+        if (isDecided || guard.mayLackLaterEpoch() || !isEvidenceSufficient(base, responses)) {
             return CompletableFuture.completedFuture(null);
         }
         responses.forEach(response -> vote = vote.merge(response.vote()));
         watchAcceptedEntry();
         Vote recovered = vote;
-        return store.saveVote(recovered).thenRun(() -> fence.lift(recovered));
+        return store.saveVote(recovered).thenRun(() -> {
+            // An epoch that arrived meanwhile refutes an only acceptor's own confirmation.
+            if (!guard.isSoleAcceptor(base) || context.log().getHeadEpoch() == base.getEpoch()) {
+                fence.lift(recovered);
+                guard.recordConfirmation();
+            }
+        });
     }
 
     private boolean isEvidenceSufficient(ClusterMetadata base, List<VoteResponse> responses) {

@@ -73,6 +73,13 @@ final class AcceptorFence {
         publishCompleteEpoch();
     }
 
+    /** Withdraws every proof, because the disk has turned out to lack a vote. */
+    void revokeProofs() {
+        recoveredEpoch = NONE;
+        firstCompleteEpoch = VoteStore.NO_EPOCH;
+        setMarkerProof(VoteStore.NO_EPOCH, () -> false);
+    }
+
     /** Replaces the marker's proof, which covers the votes from epoch on whenever isValid returns true. */
     void setMarkerProof(long epoch, BooleanSupplier isValid) {
         firstMarkedEpoch = epoch;

@@ -23,6 +23,8 @@ public final class AcceptorMaintenance {
     /** A forced epoch skips this many, to outrank any that only the lost nodes knew. */
     private static final long RECOVERY_EPOCH_GAP = 1_000_000;
 
+    private static final double WRITE_TIMEOUT_INTERVALS = 4;
+
     private final MemberContext context;
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
@@ -60,17 +62,32 @@ public final class AcceptorMaintenance {
     /** Starts a new epoch with live acceptors, without Paxos. Refused while Paxos can work, or this node is behind. */
     public CompletableFuture<ClusterMetadata> forceNewAcceptors() {
         ClusterMetadata base = context.getMetadata();
-        return PaxosProtocol.inquireAcceptors(context, base)
+        return requireWritableLog()
+                .thenCompose(_ -> PaxosProtocol.inquireAcceptors(context, base))
                 .thenCompose(responses -> {
                     requireLostMajority(base, responses);
                     // The node id keeps two simultaneous recoveries from producing equal epochs.
                     long epoch = base.getEpoch() + RECOVERY_EPOCH_GAP * context.localNodeId();
-                    ClusterMetadata recovered = MetadataEditor.recover(base, epoch, liveness.getDownNodeIds());
+                    ClusterMetadata recovered =
+                            MetadataEditor.recover(base, epoch, liveness.getDownNodeIds(), context.localNodeId());
                     LOGGER.warn("forcing epoch {} with acceptors {}", epoch, recovered.getAcceptorIds());
                     context.log().installSnapshot(Cbor.encode(recovered.getSnapshot()));
                     return context.log().waitUntilPublished().thenCompose(_ -> broadcaster.broadcast(epoch));
                 })
                 .thenApply(_ -> context.getMetadata());
+    }
+
+    /** Peers would fetch a forced epoch that this node cannot store, and it may name this node as the only acceptor. */
+    private CompletableFuture<Void> requireWritableLog() {
+        CompletableFuture<Void> write = context.log().rewriteHead();
+        return CompletableFuture.anyOf(write, context.loop().delay(context.toNanos(WRITE_TIMEOUT_INTERVALS)))
+                .thenRun(() -> {
+                    if (!write.isDone()) {
+                        throw new ChangeFailedException(
+                                ChangeFailedException.Reason.UNAVAILABLE,
+                                "this node cannot store metadata; free space on its disk, or use another node");
+                    }
+                });
     }
 
     private void requireLostMajority(ClusterMetadata base, List<VoteResponse> responses) {

@@ -31,8 +31,12 @@ final class PaxosProtocol {
             List<Integer> lostNodeIds)
             implements MemberContext.Request {}
 
-    /** @param headEpoch the acceptor's latest decided epoch; if it has reached the requested one, vote is empty */
-    record VoteResponse(int acceptorId, long headEpoch, boolean isGranted, boolean isFenced, Vote vote) {}
+    /**
+     * @param headEpoch the acceptor's latest decided epoch; if it has reached the requested one, vote is empty
+     * @param lacksSavedEntry no entry for the requested epoch is durable here, so no proposer has counted one
+     */
+    record VoteResponse(
+            int acceptorId, long headEpoch, boolean isGranted, boolean isFenced, Vote vote, boolean lacksSavedEntry) {}
 
     static final RpcMethod<VoteRequest, VoteResponse> VOTE =
             new RpcMethod<>("paxos.vote", VoteRequest.class, VoteResponse.class);

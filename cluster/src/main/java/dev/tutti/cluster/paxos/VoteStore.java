@@ -18,7 +18,18 @@ public final class VoteStore {
             Ballot promised,
             Ballot accepted,
             @Nullable LogEntry entry,
-            long sequence) {}
+            long sequence) {
+        /** Returns an empty vote in epoch 0 if the file is absent or damaged. */
+        static StoredVote decodeReading(DurableFile.Reading stored) {
+            return stored.content() == null
+                    ? new StoredVote(0, Ballot.NONE, Ballot.NONE, null, 0)
+                    : Cbor.decode(stored.content(), StoredVote.class);
+        }
+
+        Vote toVote() {
+            return new Vote(epoch, promised, accepted, entry);
+        }
+    }
 
     private final DurableFile file;
     private final boolean isDamaged;
@@ -27,16 +38,16 @@ public final class VoteStore {
     private final DiskMarker.Slot completeEpochSlot;
     private final long inheritedCompleteEpoch;
     private long sequence;
+    private long savedEntryEpoch;
 
     /** @param stored the content of file */
     public VoteStore(DurableFile file, DurableFile.Reading stored, DiskMarker marker) {
         this.file = file;
         isDamaged = stored.isDamaged();
-        StoredVote vote = stored.content() == null ? null : Cbor.decode(stored.content(), StoredVote.class);
-        recoveredVote = vote == null
-                ? Vote.createEmpty(0)
-                : new Vote(vote.epoch(), vote.promised(), vote.accepted(), vote.entry());
-        sequence = vote == null ? 0 : vote.sequence();
+        StoredVote vote = StoredVote.decodeReading(stored);
+        recoveredVote = vote.toVote();
+        recordSavedVote(recoveredVote);
+        sequence = vote.sequence();
         completeEpochSlot = marker.getSlot("vote/first-complete-epoch");
         inheritedCompleteEpoch =
                 isDamaged ? NO_EPOCH : completeEpochSlot.getValue().orElse(NO_EPOCH);
@@ -71,8 +82,20 @@ public final class VoteStore {
         long voteSequence = ++sequence;
         var stored = new StoredVote(vote.epoch(), vote.promised(), vote.accepted(), vote.entry(), voteSequence);
         // Votes that share a write complete in no particular order.
-        return file.write(Cbor.encode(stored))
-                .thenRun(() -> sequenceSlot.setValue(
-                        Math.max(voteSequence, sequenceSlot.getValue().orElse(0))));
+        return file.write(Cbor.encode(stored)).thenRun(() -> {
+            sequenceSlot.setValue(Math.max(voteSequence, sequenceSlot.getValue().orElse(0)));
+            recordSavedVote(vote);
+        });
+    }
+
+    /** Returns whether an entry for epoch or a later one has become durable, so that a proposer may have counted it. */
+    boolean hasSavedEntry(long epoch) {
+        return savedEntryEpoch >= epoch;
+    }
+
+    private void recordSavedVote(Vote vote) {
+        if (vote.entry() != null) {
+            savedEntryEpoch = Math.max(savedEntryEpoch, vote.epoch());
+        }
     }
 }

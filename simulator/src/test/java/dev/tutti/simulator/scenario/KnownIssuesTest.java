@@ -2,12 +2,10 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.statement.CqlClient;
@@ -78,32 +76,6 @@ class KnownIssuesTest {
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("rows after the repeated write")
                 .isEmpty();
-    }
-
-    @Test
-    @ExpectedFailure("response of the restored node")
-    void refusesReadFromImageOfClusterWithOneNode() {
-        var scenario = new Scenario(1, 1, 1);
-        SimulatedNode restored = scenario.getNode(0);
-        PartitionKey key = scenario.createKey(0);
-        var image = restored.getMachine().getDisk().createImage();
-        scenario.cluster.addNode("rack2").start();
-        scenario.cluster.addNode("rack3").start();
-        scenario.converge();
-        scenario.cluster.apply(
-                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(3)));
-        scenario.converge();
-        scenario.writeToAll(key, scenario.createValue(0, 1));
-
-        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
-        restored.getMachine().getDisk().restore(image);
-        restored.start();
-        scenario.simulation.runFor(SETTLE_TIME);
-
-        assertThat(scenario.simulation.await(
-                        new Client(scenario.cluster, restored, 0).read(key, ConsistencyLevel.QUORUM)))
-                .as("response of the restored node")
-                .isNull();
     }
 
     @Test

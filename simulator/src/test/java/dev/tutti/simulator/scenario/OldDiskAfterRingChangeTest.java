@@ -11,9 +11,11 @@ import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.workload.Client;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -199,6 +201,58 @@ class OldDiskAfterRingChangeTest {
         scenario.converge();
 
         keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
+    }
+
+    /** The restored node's seeds name the nodes that joined later. */
+    @Test
+    void refusesReadFromImageOfClusterWithOneNode() {
+        var scenario = new Scenario(1, 1, 1);
+        SimulatedNode restored = scenario.getNode(0);
+        PartitionKey key = scenario.createKey(0);
+        var image = restored.getMachine().getDisk().createImage();
+        scenario.cluster.addNode("rack2").start();
+        scenario.cluster.addNode("rack3").start();
+        scenario.converge();
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(3)));
+        scenario.converge();
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        restored.getMachine().getDisk().restore(image);
+        restored.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(scenario.simulation.await(
+                        new Client(scenario.cluster, restored, 0).read(key, ConsistencyLevel.QUORUM)))
+                .as("response of the restored node")
+                .isNull();
+    }
+
+    /** The stale peer would complete the rebuild. The second start must not forget the epoch in the marker. */
+    @Test
+    void confirmsNoEpochBelowThatOfMarkerAsOnlyAcceptor() {
+        var scenario = new Scenario(1, 2, 2);
+        SimulatedNode restored = scenario.getNode(0);
+        SimulatedNode stale = scenario.getNode(1);
+        stale.getMachine().killProcess();
+        SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
+        SchemaChange change = scenario.cluster.createTableChange("later");
+        scenario.simulation.await(restored.call(node -> node.getCluster().propose(change)));
+        restored.getMachine().killProcess();
+        restored.getMachine().getDisk().restore(image);
+        restored.start();
+        stale.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+        restored.getMachine().killProcess();
+        restored.start();
+        scenario.simulation.runFor(SETTLE_TIME);
+        requireRefusalOfAllRanges(scenario, restored);
+
+        scenario.simulation.await(restored.call(DataNode::overrideReadReadiness));
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        assertThat(listUnreadyRanges(scenario, restored)).isEmpty();
     }
 
     private static List<?> listUnreadyRanges(Scenario scenario, SimulatedNode node) {
