@@ -15,6 +15,7 @@ import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.Coordinator;
 import dev.tutti.replication.request.NodeSuspicions;
 import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.replication.snapshot.CutParticipant;
 import dev.tutti.replication.verify.ShardVerifier;
 import dev.tutti.storage.StorageEngine;
 import java.util.ArrayList;
@@ -78,6 +79,7 @@ record Shard(ShardContext context, Coordinator coordinator) {
         hints.start();
         new ReplicaServer(context, replica).start();
         new ShardVerifier(context).start();
+        new CutParticipant(context, replica.getBarrier()).start();
         return new Shard(
                 context,
                 new Coordinator(

@@ -93,6 +93,12 @@ public interface StorageEngine {
     PartitionScanner openScanner(ScanRequest request);
 
     /**
+     * Opens a scanner per request that sees all writes before this call and none after it, and no ingest that was committed
+     * after a later {@link #awaitDurable}. It starts a flush, but waits only for the log. The caller must close them.
+     */
+    CompletableFuture<List<PartitionScanner>> openFrozenScanners(List<ScanRequest> requests);
+
+    /**
      * Like {@link #openScanner}, but leaves to be shipped the files that lie mostly within request, if that selects all stamps
      * and they have at least minShippedBytes in all.
      */

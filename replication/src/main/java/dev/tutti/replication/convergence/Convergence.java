@@ -2,7 +2,9 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.transfer.TransferSource;
 import java.util.BitSet;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -102,6 +104,14 @@ public interface Convergence {
      * {@link #repairNow}, it needs only a majority of the replicas. It fails after a timeout.
      */
     CompletableFuture<Void> waitUntilMajorityIsPulled(int keyspaceId, BitSet ranges);
+
+    /**
+     * Returns this replica, and the fewest other current ones with which it intersects every majority. The result is empty
+     * unless this shard and another hold the range. It allocates.
+     */
+    List<SyncedReplica> selectReadQuorum(int keyspaceId, int range);
+
+    TransferSource getTransferSource();
 
     /**
      * Lets ranges that only lack confirmation by peers after a restart answer reads. If the disk was rolled back,

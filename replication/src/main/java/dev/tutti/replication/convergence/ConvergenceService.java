@@ -37,6 +37,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferCounters;
+import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.StorageEngine;
 import java.util.BitSet;
@@ -68,6 +69,8 @@ public final class ConvergenceService implements Convergence {
     private final ReadinessTracker readiness;
     private final Auditor auditor;
     private final ProgressWaiters waiters;
+    private final ResponderContext responderContext;
+    private final PullResponder pullResponder;
 
     private boolean isStarted;
     private boolean isStopped;
@@ -107,6 +110,8 @@ public final class ConvergenceService implements Convergence {
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         auditor = new Auditor(context, table, pullFactory);
         updater = new ReplicaUpdater(context, table, sealer, discarder, pulls, readiness, waiters);
+        responderContext = new ResponderContext(context, table, sealer, purgeRules, rollbacks);
+        pullResponder = new PullResponder(responderContext);
 
         table.update(sealer.getDurableSeal(), store::restoreKeyspace);
         store.restoreWitnesses(table);
@@ -123,9 +128,8 @@ public final class ConvergenceService implements Convergence {
         context.requireSuccessUnlessClosed(damage == null ? store.saveReplicas(table) : discarder.handleDamage(damage));
         return startRecord
                 .thenCompose(_ -> {
-                    var responderContext = new ResponderContext(context, table, sealer, purgeRules, rollbacks);
                     new RoundResponder(responderContext).start(this::requestRound);
-                    new PullResponder(responderContext).start();
+                    pullResponder.start();
                     partitionRepairer.start();
                     return CompletableFuture.allOf(rounds.runAllRounds(), rackWitnesses.start());
                 })
@@ -274,6 +278,20 @@ public final class ConvergenceService implements Convergence {
         CompletableFuture<Void> pulled = waiters.waitUntilMajorityIsPulled(keyspaceId, ranges);
         requestProgress();
         return pulled;
+    }
+
+    @Override
+    public List<SyncedReplica> selectReadQuorum(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica == null || replica.getLinks().isEmpty()
+                ? List.of()
+                : SyncedReplica.selectReadQuorum(
+                        replica, new SyncedReplica(context.rpc().getLocalEndpoint(), sealer.getSeal()));
+    }
+
+    @Override
+    public TransferSource getTransferSource() {
+        return pullResponder.getTransferSource();
     }
 
     @Override

@@ -26,10 +26,15 @@ public final class Replica {
     private final Convergence convergence;
 
     private final RecentWrites recentWrites = new RecentWrites();
+    private final ResponseBarrier barrier = new ResponseBarrier();
 
     public Replica(ShardContext shard) {
         this.shard = shard;
         this.convergence = shard.convergence();
+    }
+
+    public ResponseBarrier getBarrier() {
+        return barrier;
     }
 
     /** Applies a live write or a hint. OK means that it is durable and that the acknowledgement may count. */
@@ -70,6 +75,19 @@ public final class Replica {
             case OVERLOADED -> write.responder.respond(ReplicaStatus.OVERLOADED, 0);
             case DISK_FULL -> write.responder.respond(ReplicaStatus.DISK_FULL, 0);
             case STOPPED -> write.responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
+        }
+    }
+
+    /** A deferred acknowledgement does not retain the rows of its write. */
+    private void sendAcknowledgement(
+            Fence fence, int keyspaceId, PartitionKey key, int range, ReplicaResponder responder) {
+        if (barrier.isSuspended(range)) {
+            barrier.deferTask(range, () -> sendAcknowledgement(fence, keyspaceId, key, range, responder));
+        } else if (convergence.canAcknowledgeWrites(keyspaceId, range)) {
+            responder.respond(ReplicaStatus.OK, 0);
+        } else if (checkFence(fence, key, range, responder) != null) {
+            // If the range moved away during the sync, checkFence has made the coordinator try its new replicas.
+            responder.respond(ReplicaStatus.NOT_READY, 0);
         }
     }
 
@@ -148,12 +166,7 @@ public final class Replica {
             recentWrites.recordCompletion(mutation);
             long nowNanos = shard.getMonotonicNanos();
             shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
-            if (convergence.canAcknowledgeWrites(keyspaceId, range)) {
-                responder.respond(ReplicaStatus.OK, 0);
-            } else if (checkFence(fence, mutation.key(), range, responder) != null) {
-                // If the range moved away during the sync, checkFence has made the coordinator try its new replicas.
-                responder.respond(ReplicaStatus.NOT_READY, 0);
-            }
+            sendAcknowledgement(fence, keyspaceId, mutation.key(), range, responder);
         }
 
         @Override
@@ -190,6 +203,10 @@ public final class Replica {
 
         /** Returns whether the read went to storage. */
         boolean start() {
+            if (barrier.isSuspended(range)) {
+                barrier.deferTask(range, this::start);
+                return false;
+            }
             if (!checkMayAnswer()) {
                 return false;
             }

@@ -6,6 +6,7 @@ import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
 import dev.tutti.storage.snapshot.TableFilter;
+import dev.tutti.storage.snapshot.ViewFileWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -58,6 +59,10 @@ final class LinkStore {
 
     TableFilter createFilter(String partName, SavedView view, List<ScanRequest> scans, long randomId) {
         return new TableFilter(fileSystem, directory.resolve(partName), view, scans, randomId);
+    }
+
+    ViewFileWriter createWriter(String partName, SavedView view, long randomId) {
+        return new ViewFileWriter(fileSystem, directory.resolve(partName), view, randomId);
     }
 
     void replaceView(String partName, SavedView view) throws IOException {

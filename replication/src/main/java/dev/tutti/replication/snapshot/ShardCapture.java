@@ -15,18 +15,35 @@ import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
 import dev.tutti.storage.snapshot.TableFilter;
+import dev.tutti.storage.snapshot.ViewFileWriter;
+import java.io.Closeable;
 import java.nio.file.NoSuchFileException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Captures one shard's part of a snapshot: pulls a majority of each range past the present, flushes, and links the files.
- * The part then has every write that was acknowledged at QUORUM before. Confined to the shard's loop.
+ * Captures one shard's part of a snapshot: pulls a majority of each range past the present, flushes, links the files,
+ * and adds the writes up to a {@link ConsistentCut}. Confined to the shard's loop.
  */
 final class ShardCapture {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardCapture.class);
+
     /** A compaction may delete a file between its selection and its link. */
     private static final int MAX_LINK_ATTEMPT_COUNT = 20;
+
+    /** These attempts outlast the time in which a failed participant still counts as reachable. */
+    private static final int MAX_CUT_ATTEMPT_COUNT = 12;
+
+    private static final long CUT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** Each attempt adds this to the time for which a silent participant can delay requests. */
+    private static final long SUSPENSION_TIMEOUT_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long MAX_SUSPENSION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
     private final ShardContext shard;
     private final LinkStore links;
@@ -56,8 +73,7 @@ final class ShardCapture {
 
     CompletableFuture<Part> capture() {
         return Futures.collect(selection.stream().map(this::pullMajority).toList())
-                .thenCompose(_ -> shard.storage().flush())
-                .thenCompose(_ -> linkFiles(1))
+                .thenCompose(_ -> captureConsistentView(1))
                 .thenCompose(view -> request.excludesOtherTables()
                         ? excludeOtherTables(view)
                         : CompletableFuture.completedFuture(view))
@@ -76,6 +92,25 @@ final class ShardCapture {
                     throw new SnapshotException("keyspace " + ranges.keyspace() + ": "
                             + Futures.unwrap(failure).getMessage());
                 });
+    }
+
+    private CompletableFuture<SavedView> captureConsistentView(int attemptCount) {
+        var cut = new ConsistentCut(shard, selection, request.tables());
+        long timeoutNanos = Math.min(attemptCount * SUSPENSION_TIMEOUT_STEP_NANOS, MAX_SUSPENSION_TIMEOUT_NANOS);
+        return shard.storage().flush().thenCompose(_ -> linkFiles(1)).thenCompose(view -> {
+            ViewFileWriter writer =
+                    links.createWriter(partName, view, shard.loop().getRandom().nextLong());
+            return replaceView(cut.addRecentWrites(view, writer, timeoutNanos), writer)
+                    .exceptionallyCompose(failure -> retryCapture(attemptCount, Futures.unwrap(failure)));
+        });
+    }
+
+    private CompletableFuture<SavedView> retryCapture(int attemptCount, Throwable failure) {
+        if (attemptCount == MAX_CUT_ATTEMPT_COUNT) {
+            throw new SnapshotException("cannot capture the recent writes of a majority: " + failure.getMessage());
+        }
+        LOGGER.info("Capturing snapshot part {} again: {}", partName, failure.toString());
+        return shard.loop().delay(CUT_RETRY_DELAY_NANOS).thenCompose(_ -> captureConsistentView(attemptCount + 1));
     }
 
     private CompletableFuture<SavedView> linkFiles(int attemptCount) {
@@ -109,9 +144,14 @@ final class ShardCapture {
                                         loop,
                                         () -> shard.scheduler().runBlocking(JobKind.SNAPSHOT, filter::rewriteSlice))))
                 .thenApply(_ -> filter.getView());
-        return filtered.handle((result, _) -> result)
-                .thenCompose(result -> loop.submitBlocking(WorkClass.BACKGROUND, () -> {
-                    filter.close();
+        return replaceView(filtered, filter);
+    }
+
+    /** Closes writer once newView completes. Then stores that view, or deletes the part if it has failed. */
+    private CompletableFuture<SavedView> replaceView(CompletableFuture<SavedView> newView, Closeable writer) {
+        return newView.handle((result, _) -> result)
+                .thenCompose(result -> shard.loop().submitBlocking(WorkClass.BACKGROUND, () -> {
+                    writer.close();
                     if (result == null) {
                         links.deletePart(partName);
                     } else {
@@ -119,7 +159,7 @@ final class ShardCapture {
                     }
                     return partName;
                 }))
-                .thenCompose(_ -> filtered);
+                .thenCompose(_ -> newView);
     }
 
     /** Throws if storage may have discarded some of what the scan selects. */

@@ -28,7 +28,12 @@ public final class TransferMemory {
      * fails before the other end would give up, since memory granted later would be held for nobody.
      */
     CompletableFuture<Void> reserveScan(TransferScope scope, long furtherBytes) {
-        long byteCount = computeScanReservation(context.storage(), scope.toScanRequest(), furtherBytes);
+        return reserveBytes(computeScanReservation(context.storage(), scope.toScanRequest(), furtherBytes));
+    }
+
+    /** Like {@link #reserveScan}, for memory whose size is known. */
+    CompletableFuture<Void> reserveBytes(long usedBytes) {
+        long byteCount = computeReservation(usedBytes);
         return context.loop()
                 .reserveWithin(
                         reservation, byteCount, context.settings().timeout().toNanos() / 2)
@@ -42,9 +47,12 @@ public final class TransferMemory {
     /** Returns what a scan that holds furtherBytes of its own must reserve, which is 0 unless its rows are large. */
     public static long computeScanReservation(StorageEngine storage, ScanRequest request, long furtherBytes) {
         try (PartitionScanner probe = storage.openScanner(request)) {
-            long byteCount = probe.estimateMemoryBytes() + furtherBytes;
-            return byteCount > MAX_UNRESERVED_BYTES ? byteCount : 0;
+            return computeReservation(probe.estimateMemoryBytes() + furtherBytes);
         }
+    }
+
+    private static long computeReservation(long byteCount) {
+        return byteCount > MAX_UNRESERVED_BYTES ? byteCount : 0;
     }
 
     void release() {

@@ -1,6 +1,5 @@
 package dev.tutti.replication.transfer;
 
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
@@ -8,7 +7,6 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
-import dev.tutti.replication.transfer.TransferProtocol.PartRequest;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TransferReceiver {
     /** A received entry is held compressed and decompressed while the next one arrives. */
-    private static final int RECEIVED_COPY_COUNT = 3;
+    static final int RECEIVED_COPY_COUNT = 3;
 
     private final TransferContext context;
     private final Endpoint source;
@@ -137,7 +135,7 @@ public final class TransferReceiver {
         }
         sourceRowCount += page.rowCount();
         return createPageRequest(comparator, page, pageIndex++)
-                .thenCompose(this::fetchRows)
+                .thenCompose(new PageFetcher(context, source)::fetchRows)
                 .thenCompose(response -> runningImport.thenApply(_ -> startImport(page, response)));
     }
 
@@ -159,31 +157,6 @@ public final class TransferReceiver {
                                 : Optional.of(comparator.createRequest(sessionId, index, page)))
                 .thenCompose(request -> request.map(CompletableFuture::completedFuture)
                         .orElseGet(() -> comparePage(comparator, page, index)));
-    }
-
-    private CompletableFuture<PageResponse> fetchRows(PageRequest request) {
-        context.counters().sentDigestBytes +=
-                request.differingLeaves().length + (long) Long.BYTES * request.knownHashes().length;
-        return context.rpc()
-                .call(source, TransferProtocol.FETCH_PAGE, request, getTimeoutNanos())
-                .thenCompose(response -> response.rows().compressed().length < response.compressedBytes()
-                        ? fetchRemainingParts(request.pageIndex(), response)
-                        : CompletableFuture.completedFuture(response));
-    }
-
-    private CompletableFuture<PageResponse> fetchRemainingParts(int index, PageResponse first) {
-        var compressed =
-                new ByteWriter(first.compressedBytes()).writeBytes(first.rows().compressed());
-        return Futures.repeatWhile(
-                        context.loop(),
-                        () -> context.rpc()
-                                .call(
-                                        source,
-                                        TransferProtocol.FETCH_PART,
-                                        new PartRequest(sessionId, index, compressed.length()),
-                                        getTimeoutNanos())
-                                .thenApply(part -> compressed.writeBytes(part).length() < first.compressedBytes()))
-                .thenApply(_ -> first.withCompressed(compressed.array()));
     }
 
     /** Returns whether another page follows. */

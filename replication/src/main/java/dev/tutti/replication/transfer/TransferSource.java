@@ -9,6 +9,7 @@ import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
 import dev.tutti.replication.transfer.TransferProtocol.PartRequest;
 import dev.tutti.storage.Export;
+import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ShippedFile;
 import java.io.IOException;
 import java.util.Arrays;
@@ -46,6 +47,10 @@ public final class TransferSource {
         this.context = context;
     }
 
+    public TransferContext getContext() {
+        return context;
+    }
+
     public void start() {
         context.rpc().register(TransferProtocol.FETCH_PAGE, (_, request) -> fetchPage(request));
         context.rpc().register(TransferProtocol.FETCH_PART, (_, request) -> fetchPart(request));
@@ -65,11 +70,24 @@ public final class TransferSource {
             TransferScope scope, long minShippedBytes, boolean acceptsEmptyPages, BooleanSupplier isValid) {
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
         return memory.reserveScan(scope, 0)
-                .thenCompose(_ -> openSession(scope, minShippedBytes, acceptsEmptyPages, isValid, memory));
+                .thenCompose(_ -> openSession(scope, null, minShippedBytes, acceptsEmptyPages, isValid, memory));
+    }
+
+    /** Opens a session over scanner, which returns what scope selects. The session's end, or a failure, closes scanner. */
+    public CompletableFuture<OpenedSession> openFromScanner(TransferScope scope, PartitionScanner scanner) {
+        var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
+        return memory.reserveBytes(scanner.estimateMemoryBytes())
+                .thenCompose(_ -> openSession(scope, scanner, NO_SHIPPING, true, () -> true, memory))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        scanner.close();
+                    }
+                });
     }
 
     private CompletableFuture<OpenedSession> openSession(
             TransferScope scope,
+            @Nullable PartitionScanner openScanner,
             long minShippedBytes,
             boolean acceptsEmptyPages,
             BooleanSupplier isValid,
@@ -81,7 +99,13 @@ public final class TransferSource {
                     "the source has no session for " + scope.purpose() + " within maxSessionCount=" + maxSessionCount));
         }
         var session = new Session(
-                context.loop().getRandom().nextLong(), scope, minShippedBytes, acceptsEmptyPages, isValid, memory);
+                context.loop().getRandom().nextLong(),
+                scope,
+                openScanner,
+                minShippedBytes,
+                acceptsEmptyPages,
+                isValid,
+                memory);
         sessions.put(session.id, session);
         session.scheduleExpiry();
         return session.runSlice(session.page::readNext).thenApply(summary -> {
@@ -165,6 +189,7 @@ public final class TransferSource {
         Session(
                 long id,
                 TransferScope scope,
+                @Nullable PartitionScanner openScanner,
                 long minShippedBytes,
                 boolean acceptsEmptyPages,
                 BooleanSupplier isValid,
@@ -177,9 +202,8 @@ public final class TransferSource {
             export = minShippedBytes != NO_SHIPPING && scope.selectsAllAtoms()
                     ? context.storage().openExport(scope.toScanRequest(), minShippedBytes)
                     : null;
-            scanner = export == null
-                    ? new ScopedScanner(context, scope)
-                    : new ScopedScanner(context, scope, export.getScanner());
+            PartitionScanner rows = export == null ? openScanner : export.getScanner();
+            scanner = rows == null ? new ScopedScanner(context, scope) : new ScopedScanner(context, scope, rows);
             page = new Page(scanner, context.settings().pageBytes(), purpose, acceptsEmptyPages);
         }
 

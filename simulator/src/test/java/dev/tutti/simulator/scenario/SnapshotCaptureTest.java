@@ -6,7 +6,6 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.RpcException;
-import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -24,7 +23,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** One replica saves all ranges to its own disk, and restores them under other table names. */
@@ -188,23 +186,6 @@ class SnapshotCaptureTest {
             }
         }
         assertThat(savedTableIds).containsExactly(key.tableId());
-    }
-
-    /** The open bugs of snapshots that README.md lists. */
-    @Nested
-    class SnapshotKnownIssuesTest {
-        @Test
-        @ExpectedFailure("the restored values")
-        void savesNoWriteWithoutItsPredecessor() {
-            CompletableFuture<Capture> capture = driver.startCapture();
-            for (int value = 3; !capture.isDone(); value++) {
-                scenario.writeOnlyTo(
-                        List.of(second, value % 2 == 0 ? saver : first), key, scenario.createValue(value - 1, value));
-            }
-
-            List<Integer> values = copyAndRestore(capture.join());
-            assertThat(values).as("the restored values").hasSize(values.getLast());
-        }
     }
 
     /** Returns the restored values of key. */

@@ -319,6 +319,14 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
+    public CompletableFuture<List<PartitionScanner>> openFrozenScanners(List<ScanRequest> requests) {
+        return writes.freezeMemtables()
+                .thenApply(memtables -> requests.stream()
+                        .map(request -> scans.openScanner(request, Set.of(), memtables))
+                        .toList());
+    }
+
+    @Override
     public Export openExport(ScanRequest request, long minShippedBytes) {
         return exports.openExport(request, minShippedBytes);
     }

@@ -206,6 +206,18 @@ final class WriteService implements ShardLog.Applier {
         return log.awaitFrameBoundary().thenCompose(_ -> rotateMemtable(UnaryOperator.identity(), new BitSet()));
     }
 
+    /** Completes with the memtables that hold the unflushed writes before this call. They take no further writes. */
+    CompletableFuture<List<Memtable>> freezeMemtables() {
+        return log.awaitFrameBoundary().thenApply(_ -> {
+            if (!memtable.isEmpty()) {
+                var _ = rotateMemtable(UnaryOperator.identity(), new BitSet());
+            }
+            return catalog.getView().memtables().stream()
+                    .filter(candidate -> !candidate.equals(memtable))
+                    .toList();
+        });
+    }
+
     /** The discard commits together with the flush of the last earlier write, so replay cannot undo it. */
     CompletableFuture<Void> discard(@Nullable List<Integer> tableIds, BitSet ranges, long maxStamp) {
         lastDiscard = log.awaitFrameBoundary()

@@ -41,13 +41,18 @@ public final class ScanService {
 
     /** @param skippedFiles the scanner keeps these open, but does not read them */
     public PartitionScanner openScanner(ScanRequest request, Set<LiveFile> skippedFiles) {
+        return openScanner(request, skippedFiles, catalog.getView().memtables());
+    }
+
+    /** @param memtables those of the current view that the scanner reads */
+    public PartitionScanner openScanner(ScanRequest request, Set<LiveFile> skippedFiles, List<Memtable> memtables) {
         EventLoop loop = tasks.getLoop();
         View view = catalog.getView();
         var selection = new KeySelection(request, settings.rangeCount());
         List<LiveFile> files = catalog.pin(view.files().select(selection));
         long scanId = nextScanId++;
         var scanner = new ViewScanner(
-                view.memtables(),
+                memtables,
                 new FileSet(files.stream()
                         .filter(source -> !skippedFiles.contains(source))
                         .toList()),

@@ -3,12 +3,6 @@ package dev.tutti.storage.snapshot;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
-import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Manifest;
-import dev.tutti.storage.file.FileOptions;
-import dev.tutti.storage.file.FileStore;
-import dev.tutti.storage.file.SortedFile;
-import dev.tutti.storage.file.SortedFileWriter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,12 +24,10 @@ public final class TableFilter implements Closeable {
     private final FileSystem fileSystem;
     private final Path directory;
     private final List<ScanRequest> scans;
-    private final StorageSettings settings;
-    private final FileStore store;
+    private final ViewFileWriter writer;
     private final Queue<PartitionScanner> scanners = new ArrayDeque<>();
     private SavedView view;
     private @Nullable SavedViewReader reader;
-    private @Nullable SortedFileWriter writer;
     private boolean isInPartition;
 
     /**
@@ -43,19 +35,14 @@ public final class TableFilter implements Closeable {
      *
      * @param directory holds the files under their {@link SavedView#fileNames}, and gets the new ones
      * @param scans each names its tables
-     * @param randomId see {@link FileStore}
+     * @param randomId see {@link ViewFileWriter}
      */
     public TableFilter(FileSystem fileSystem, Path directory, SavedView view, List<ScanRequest> scans, long randomId) {
         this.fileSystem = fileSystem;
         this.directory = directory;
         this.view = view;
         this.scans = scans;
-        settings = StorageSettings.createDefault(view.manifest().layout().rangeCount(), 0);
-        long lastFileId = view.manifest().files().stream()
-                .mapToLong(Manifest.FileEntry::id)
-                .max()
-                .orElse(0);
-        store = new FileStore(directory, fileSystem, settings, lastFileId, randomId);
+        writer = new ViewFileWriter(fileSystem, directory, view, randomId);
     }
 
     /** Finds the files to replace, and returns the bytes of memory that {@link #rewriteSlice} needs. */
@@ -81,13 +68,9 @@ public final class TableFilter implements Closeable {
     /** Returns whether more remains. */
     public boolean rewriteSlice() throws IOException {
         PartitionScanner scanner = scanners.element();
-        if (writer == null) {
-            writer = store.createWriter(new FileOptions(settings.blockBytes(), false));
-        }
         for (long byteCount = 0; byteCount < SLICE_BYTES; ) {
             if (!isInPartition && !scanner.nextPartition()) {
-                addFile(writer.finish());
-                writer = null;
+                view = writer.finishFile(view);
                 scanners.remove().close();
                 break;
             }
@@ -98,15 +81,6 @@ public final class TableFilter implements Closeable {
             }
         }
         return !scanners.isEmpty();
-    }
-
-    private void addFile(@Nullable SortedFile file) throws IOException {
-        if (file != null) {
-            file.close();
-            String name = file.getUniqueId() + ".sst";
-            fileSystem.rename(store.getPath(file.getId()), directory.resolve(name));
-            view = view.addFile(file, name);
-        }
     }
 
     /** Returns the filtered view, once {@link #rewriteSlice} has returned false. Does not block. */
@@ -120,8 +94,6 @@ public final class TableFilter implements Closeable {
         if (reader != null) {
             reader.close();
         }
-        if (writer != null) {
-            writer.abort();
-        }
+        writer.close();
     }
 }

@@ -48,6 +48,10 @@ public final class PullResponder {
         transferSource = new TransferSource(context.transfer());
     }
 
+    public TransferSource getTransferSource() {
+        return transferSource;
+    }
+
     public void start() {
         transferSource.start();
         context.rpc().register(PullProtocol.OPEN, this::open);

@@ -1,0 +1,30 @@
+package dev.tutti.replication.snapshot;
+
+import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.transfer.TransferScope;
+import dev.tutti.replication.transfer.TransferSource.OpenedSession;
+import java.util.List;
+
+/** The messages of a {@link ConsistentCut} to its participants. Release b18cc03 serves none of them. */
+final class CutProtocol {
+    /** @param scopes one per keyspace */
+    record BeginRequest(long cutId, List<TransferScope> scopes, long suspensionTimeoutNanos) {}
+
+    record OpenRequest(long cutId, int scopeIndex) {}
+
+    /** Freezes a view of the scopes, and suspends the responses in their ranges. */
+    static final RpcMethod<BeginRequest, Boolean> BEGIN =
+            new RpcMethod<>("cut.begin", BeginRequest.class, Boolean.class);
+
+    /** Ends the suspension of the cut with this id, and returns the participant's epoch. Fails if the view is invalid. */
+    static final RpcMethod<Long, Long> RESUME = new RpcMethod<>("cut.resume", Long.class, Long.class);
+
+    /** Opens a transfer session over the view of one scope. */
+    static final RpcMethod<OpenRequest, OpenedSession> OPEN =
+            new RpcMethod<>("cut.open", OpenRequest.class, OpenedSession.class);
+
+    /** Ends the cut with this id, and returns whether it existed. */
+    static final RpcMethod<Long, Boolean> CLOSE = new RpcMethod<>("cut.close", Long.class, Boolean.class);
+
+    private CutProtocol() {}
+}
