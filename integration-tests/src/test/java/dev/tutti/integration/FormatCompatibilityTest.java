@@ -17,8 +17,10 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +117,28 @@ class FormatCompatibilityTest {
                     .assertSuccess();
 
             assertContent(configuration, transcripts);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1441405.zip, ., 1", "1441405.zip, ., -1", "9b8fa2c.zip, parts, 1", "b18cc03.zip, parts, 1"})
+    void refusesSnapshotWithOverwrittenFile(String fixture, String directoryName, int sourceIndex) throws Exception {
+        Path snapshot = extractFixture(fixture, "snapshot");
+        List<Path> filesByDescendingSize;
+        try (Stream<Path> files = Files.list(snapshot.resolve(directoryName))) {
+            filesByDescendingSize = files.filter(file -> !file.endsWith("manifest.json"))
+                    .sorted(Comparator.comparingLong(file -> -file.toFile().length()))
+                    .toList();
+        }
+        Path target = filesByDescendingSize.getFirst();
+        Path source = filesByDescendingSize.get(Math.floorMod(sourceIndex, filesByDescendingSize.size()));
+        Files.copy(source, target, StandardCopyOption.REPLACE_EXISTING);
+        String address = Subnets.reserveSubnet() + ".1";
+        try (TuttiServer server = TuttiServer.start(configureNode(address))) {
+            server.awaitReady();
+
+            CommandResult.runTutti(List.of("restore", "--host=" + address, "--directory=" + snapshot))
+                    .assertFailure(target.getFileName().toString());
         }
     }
 

@@ -93,11 +93,9 @@ sealed interface ImportTask {
 
         @Override
         public long run(SnapshotDirectory directory, Caller caller) {
-            PageFile.readPages(directory.root().resolve(file.name()), file.pageCount(), page -> {
-                if (page.length > 0) {
-                    caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(target, page));
-                }
-            });
+            file.readPages(
+                    directory.root(),
+                    page -> caller.call(AdminEndpoint.IMPORT_PAGE, new PageImportRequest(target, page)));
             return file.rowCount();
         }
     }

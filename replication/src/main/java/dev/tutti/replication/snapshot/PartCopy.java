@@ -72,7 +72,7 @@ final class PartCopy implements Closeable {
     boolean copySlice() throws IOException {
         if (view == null) {
             wasSaved = fileSystem.exists(partFile);
-            view = wasSaved ? SavedView.read(fileSystem, partFile) : links.usePart(partName);
+            view = wasSaved ? directory.readPart(fileSystem, partName) : links.usePart(partName);
         }
         if (position.fileIndex() < view.fileNames().size()) {
             advanceFile(view, view.fileNames().get(position.fileIndex()));
@@ -80,7 +80,7 @@ final class PartCopy implements Closeable {
         }
         if (!wasSaved) {
             fileSystem.syncDirectory(directory.getFileDirectory());
-            view.write(fileSystem, partFile);
+            view.withName(partName).write(fileSystem, partFile);
         }
         links.deletePart(partName);
         isComplete = true;

@@ -13,12 +13,12 @@ import java.util.List;
 public final class PartFloors {
     private PartFloors() {}
 
-    /** Blocks, and fails if a part is missing or damaged. */
+    /** Blocks, and fails if a part is missing, damaged or misplaced. */
     public static Catalog raiseTimestampFloors(
             Catalog catalog, FileSystem fileSystem, SnapshotDirectory directory, List<Part> parts) throws IOException {
         var floorsByTableId = new HashMap<Integer, Long>();
         for (Part part : parts) {
-            SavedView view = SavedView.read(fileSystem, directory.getPart(part.name()));
+            SavedView view = new SavedParts(fileSystem, directory).readView(part);
             Sealer.decodeTimestampFloors(view.manifest().checkpoint().state())
                     .forEach(floor -> floorsByTableId.merge(floor.tableId(), floor.timestamp(), Math::max));
         }

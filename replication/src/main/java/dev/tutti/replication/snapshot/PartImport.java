@@ -16,7 +16,6 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PartImportRequest;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageException;
-import dev.tutti.storage.snapshot.SavedView;
 import dev.tutti.storage.snapshot.SavedViewReader;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,7 +111,8 @@ final class PartImport {
         if (!fileSystem.exists(partFile)) {
             throw directory.createNotMountedError(partFile);
         }
-        return new SavedViewReader(fileSystem, directory.getFileDirectory(), SavedView.read(fileSystem, partFile));
+        return new SavedViewReader(
+                fileSystem, directory.getFileDirectory(), directory.readPart(fileSystem, request.partName()));
     }
 
     private CompletableFuture<ImportProgress> importBatches() {

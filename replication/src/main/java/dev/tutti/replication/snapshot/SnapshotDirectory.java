@@ -1,5 +1,8 @@
 package dev.tutti.replication.snapshot;
 
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.storage.snapshot.SavedView;
+import java.io.IOException;
 import java.nio.file.Path;
 
 /** The names in a snapshot's directory, which every node and the command see at the same path. */
@@ -33,6 +36,15 @@ public record SnapshotDirectory(Path root) {
             throw new SnapshotException("partName=" + partName + " is not the name of a part");
         }
         return getPartDirectory().resolve(partName);
+    }
+
+    /** Blocks, and fails if the view is missing, damaged or another part's. */
+    SavedView readPart(FileSystem fileSystem, String partName) throws IOException {
+        SavedView view = SavedView.read(fileSystem, getPart(partName));
+        if (view.name() != null && !view.name().equals(partName)) {
+            throw new IOException(getPart(partName) + " has the content of another part, " + view.name());
+        }
+        return view;
     }
 
     SnapshotException createNotMountedError(Path missingFile) {

@@ -15,6 +15,8 @@ import dev.tutti.core.simulation.SimulatedMachine;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
+import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.file.FileOptions;
@@ -33,6 +35,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,39 @@ final class PartCopyTest {
                 .hasMessageContaining(FILE_NAME + " is damaged");
         assertThat(fileSystem.exists(DIRECTORY.getFileDirectory().resolve(FILE_NAME)))
                 .isFalse();
+    }
+
+    @Test
+    void refusesViewOfAnotherPartWithTheSameFiles() throws IOException {
+        runCopy();
+        fileSystem.createLink(DIRECTORY.getPart("1-1"), DIRECTORY.getPart(PART_NAME));
+
+        assertThatThrownBy(() -> readView("1-1", 0)).hasMessageContaining("content of another part, " + PART_NAME);
+    }
+
+    @Test
+    void refusesUnnamedViewOfAnotherShardWithTheSameFiles() throws IOException {
+        Manifest original = links.usePart(PART_NAME).manifest();
+        Manifest resharded = Manifest.createEmpty(original.layout(), 0)
+                .adoptFiles(original, BitSet.valueOf(new long[] {1}), id -> id);
+        new SavedView(resharded, List.of(FILE_NAME)).write(fileSystem, DIRECTORY.getPart(PART_NAME));
+
+        assertThat(readView(PART_NAME, 0).fileNames()).containsExactly(FILE_NAME);
+        assertThatThrownBy(() -> readView(PART_NAME, 1)).hasMessageContaining("content of another part");
+    }
+
+    @Test
+    void refusesFileOfEqualSizeWithAnotherUniqueId() throws IOException {
+        var view = new SavedView(links.usePart(PART_NAME).manifest(), List.of(new UUID(2, 1) + ".sst"));
+
+        assertThatThrownBy(() -> view.openFile(fileSystem, links.getPath(PART_NAME, FILE_NAME), 0))
+                .hasMessageContaining("content of the file with uniqueId=" + new UUID(1, 1));
+    }
+
+    private SavedView readView(String partName, int range) throws IOException {
+        var ranges = new KeyspaceRanges("music", new byte[] {(byte) (1 << range)});
+        return new SavedParts(fileSystem, DIRECTORY)
+                .readView(new Part(partName, "10.0.0.1", List.of(ranges), List.of(FILE_NAME), content.length));
     }
 
     @Test

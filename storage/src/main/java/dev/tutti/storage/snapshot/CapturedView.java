@@ -40,7 +40,8 @@ public record CapturedView(SavedView view, List<Path> paths) {
                             Objects.requireNonNull(filesById.get(entry.id())).getUniqueId();
                     // A damaged file must not stand in for another replica's intact copy, which has the same uniqueId.
                     boolean isShared = uniqueId != null && entry.damagedBlocks().isEmpty();
-                    return (isShared ? uniqueId : namePrefix + "-" + entry.id()) + ".sst";
+                    String privateName = namePrefix + "-" + entry.id() + (uniqueId == null ? "" : "-" + uniqueId);
+                    return (isShared ? uniqueId : privateName) + ".sst";
                 })
                 .toList();
         return new CapturedView(

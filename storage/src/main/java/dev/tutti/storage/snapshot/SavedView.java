@@ -1,6 +1,7 @@
 package dev.tutti.storage.snapshot;
 
 import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.storage.StorageSettings;
@@ -12,17 +13,33 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some of an engine's sorted files at one moment, with what hides parts of them. It can be read without the engine.
  *
  * @param fileNames per file of manifest, a name that only its copies share, in any cluster
+ * @param name under which a snapshot holds this view; null before that, and in snapshots of release b18cc03 and earlier
  */
-public record SavedView(Manifest manifest, List<String> fileNames) {
+public record SavedView(
+        Manifest manifest, List<String> fileNames, @Nullable String name) {
     private static final MirroredFormat FORMAT = new MirroredFormat(1);
+    private static final Pattern NAME_WITH_UNIQUE_ID =
+            Pattern.compile(".*(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})\\.sst");
+
+    public SavedView(Manifest manifest, List<String> fileNames) {
+        this(manifest, fileNames, null);
+    }
+
+    public SavedView withName(String newName) {
+        return new SavedView(manifest, fileNames, newName);
+    }
 
     /** Blocks. */
     public void write(FileSystem fileSystem, Path file) throws IOException {
@@ -41,7 +58,18 @@ public record SavedView(Manifest manifest, List<String> fileNames) {
     /** Opens one of the files, which is at path. Blocks. */
     public SortedFile openFile(FileSystem fileSystem, Path path, int fileIndex) throws IOException {
         var settings = StorageSettings.createDefault(manifest.layout().rangeCount(), 0);
-        return manifest.files().get(fileIndex).open(FileStore.createReadOnly(path, fileSystem, settings, _ -> path));
+        return openFile(FileStore.createReadOnly(path, fileSystem, settings, _ -> path), fileIndex);
+    }
+
+    /** A file's checksums are valid under any name, so this compares its unique id with the one in its name. Blocks. */
+    SortedFile openFile(FileStore store, int fileIndex) throws IOException {
+        SortedFile file = manifest.files().get(fileIndex).open(store);
+        Matcher matcher = NAME_WITH_UNIQUE_ID.matcher(fileNames.get(fileIndex));
+        if (matcher.matches() && !UUID.fromString(matcher.group(1)).equals(file.getUniqueId())) {
+            file.close();
+            throw new MalformedDataException("it has the content of the file with uniqueId=" + file.getUniqueId());
+        }
+        return file;
     }
 
     /** Counts a file once, although it may have several entries. */
@@ -67,9 +95,9 @@ public record SavedView(Manifest manifest, List<String> fileNames) {
     }
 
     /** Adds a file to which none of the discards applies. */
-    SavedView addFile(SortedFile file, String name) {
+    SavedView addFile(SortedFile file, String fileName) {
         return new SavedView(
                 manifest.addFiles(List.of(file), manifest.discardSequence(), _ -> 0),
-                Stream.concat(fileNames.stream(), Stream.of(name)).toList());
+                Stream.concat(fileNames.stream(), Stream.of(fileName)).toList());
     }
 }

@@ -38,7 +38,7 @@ public final class SavedViewReader implements Closeable {
             Manifest.FileEntry entry = manifest.files().get(index);
             pathsById.put(entry.id(), directory.resolve(view.fileNames().get(index)));
             try {
-                files.add(manifest.describeFile(entry, entry.open(store)));
+                files.add(manifest.describeFile(entry, view.openFile(store, index)));
             } catch (IOException | MalformedDataException e) {
                 close();
                 throw new IOException("snapshot file " + store.getPath(entry.id()) + " is unusable: " + e, e);
