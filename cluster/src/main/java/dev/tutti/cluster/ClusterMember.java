@@ -1,5 +1,6 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.paxos.LateChangeDetector;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
@@ -70,6 +71,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final AdoptionConfirmer confirmer;
     private final IntentCoordinator intentCoordinator;
     private final LateWriteDetector lateWrites;
+private final LateChangeDetector lateChanges;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final ForeignClusterCheck foreignClusterCheck;
@@ -131,6 +133,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         lateWrites = new LateWriteDetector(context);
+lateChanges = new LateChangeDetector(context);
         intentCoordinator =
                 new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites, gossiper, lease);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
@@ -230,6 +233,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         CreationTimeCorrector.start(context, proposer, board::isAlive);
         confirmer.start();
         lateWrites.start();
+lateChanges.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
@@ -346,6 +350,11 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
                 () -> waitForMembers(intentCoordinator.proposeChange(
                         change, precondition, requiresAllMembers, lease.getEarliestArrivalNanos(sendNanos), planned)));
     }
+
+    @Override
+    public void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos) {
+lateChanges.requireNoLaterChange(change, latest, lease.getEarliestArrivalNanos(sendNanos));
+}
 
     @Override
     public void recordWrite(int tableId, long arrivalNanos) {

@@ -64,6 +64,12 @@ public interface ClusterService {
             ClusterMetadata planned);
 
     /**
+     * Rejects change as UNSAFE if it would undo a change of the schema or roles that was made 2 probe intervals or more after
+     * the monotonic time sendNanos. Call it only in the precondition of a proposal, with that precondition's argument.
+     */
+    void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos);
+
+    /**
      * Records that this node coordinates a write that arrived at a monotonic time. Call it before reading the intents of
      * {@link #getMetadata}, so that either the write sees an intent or the intent's owner sees the write.
      */

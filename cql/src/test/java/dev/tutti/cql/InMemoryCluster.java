@@ -101,6 +101,9 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
+    public void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos) {}
+
+    @Override
     public void recordWrite(int tableId, long arrivalNanos) {}
 
     @Override

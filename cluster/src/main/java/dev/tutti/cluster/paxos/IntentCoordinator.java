@@ -40,7 +40,7 @@ public final class IntentCoordinator {
     private static final double MAX_WAIT_INTERVALS = 3;
 
     /** Below the shortest default timeout of a driver, 2 s, after which the client may go on to write. */
-    private static final double MAX_DELAY_INTERVALS = 1.9;
+    static final double MAX_DELAY_INTERVALS = 1.9;
 
     private static final String LATE_WRITE_CAUSE =
             "it was delayed for so long that its client may have timed out, and it"

@@ -45,14 +45,16 @@ final class Proposals {
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
         ClusterService cluster = request.getShard().getCluster();
+        long sendNanos = request.getSendNanos();
+        Consumer<ClusterMetadata> precondition = createRoleCheck(request).andThen(latest -> cluster.requireNoLaterChange(change, latest, sendNanos));
         CompletableFuture<ClusterMetadata> proposal = change instanceof SchemaChange schemaChange
                 ? cluster.proposeWithIntent(
                         schemaChange,
-                        createRoleCheck(request),
+                        precondition,
                         Adoptions.requiresAllMembers(request),
-                        request.getSendNanos(),
+                        sendNanos,
                         request.getPlannedMetadata())
-                : cluster.propose(change, createRoleCheck(request));
+                : cluster.propose(change, precondition);
         CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
                 ? () -> Adoptions.waitUntilInForce(request, change, decided, true, () -> onDecided.accept(decided))
                 : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
@@ -70,6 +72,9 @@ final class Proposals {
         } else if (rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
             request.fail(toError(request, change, rejection));
         } else {
+            if (rejection.getReason() == Reason.UNSAFE) {
+                request.recordRefusedChange();
+            }
             Adoptions.waitUntilInForce(
                     request,
                     change,

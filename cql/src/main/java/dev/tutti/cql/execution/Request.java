@@ -1,5 +1,10 @@
 package dev.tutti.cql.execution;
 
+import dev.tutti.cluster.change.ChangeScope;
+import dev.tutti.cluster.change.SchemaChange;
+import java.util.concurrent.TimeUnit;
+import dev.tutti.cql.schema.Table;
+import dev.tutti.cluster.metadata.TableMetadata;
 import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ChangeIntent;
@@ -37,6 +42,7 @@ public final class Request {
     private static final long NOT_READ = Long.MIN_VALUE;
     private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
     private static final int MAX_PLAN_COUNT = 8;
+    private static final long MAX_WRITE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** Ends the planning of a write, of which nothing has been sent, until intents have ended. */
     @SuppressWarnings("serial")
@@ -66,6 +72,13 @@ public final class Request {
     private int bodyBytes;
     private long runStartNanos;
     private long sendNanos;
+
+    /** The latest time at which the client can have sent the request, whereas sendNanos errs toward the earliest. */
+    private long latestSendNanos;
+
+    /** The wall time of latestSendNanos, if the first write access followed it by over MAX_WRITE_DELAY_NANOS. */
+    private long delayedSendMicros = Long.MAX_VALUE;
+
     private @Nullable ResultMemory resultMemory;
     private @Nullable ResultMemory previousResultMemory;
     private RequestKind kind = RequestKind.OTHER;
@@ -100,6 +113,7 @@ public final class Request {
         this.startNanos = startNanos;
         runStartNanos = startNanos;
         sendNanos = startNanos;
+        latestSendNanos = startNanos;
         reservation = shard.getLoop().getMemory().createReservation(MemoryPool.REQUEST);
         session.addInFlightCount(1);
     }
@@ -192,10 +206,36 @@ public final class Request {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
         if (access.right() == Right.WRITE) {
+            requireNoLaterTruncation(access.table());
             shard.getCluster().recordWrite(access.table().getId(), startNanos);
             requireNoIntent(access);
         }
         requireNonNull(fence).add(access);
+    }
+
+    /** The client of a delayed write may have completed it through another node, and then truncated its table. */
+    private void requireNoLaterTruncation(Table table) {
+        if (firstTableUuid == null) {
+            long delayNanos = shard.getLoop().getClock().getMonotonicNanos() - latestSendNanos;
+            if (delayNanos > MAX_WRITE_DELAY_NANOS) {
+                delayedSendMicros = shard.getCluster().estimateWallMicros() - TimeUnit.NANOSECONDS.toMicros(delayNanos);
+            }
+        }
+        TableMetadata metadata = table.getMetadata();
+        if (delayedSendMicros < metadata.gracePolicy().creationMicros() && hasPredecessor(table)) {
+            throw new CqlException(
+                    ErrorCode.OVERLOADED,
+                    "The write was delayed past a TRUNCATE or DROP of " + table + ", so nothing was written. To backdate a write, use USING TIMESTAMP");
+        }
+    }
+
+    /** Returns whether table was truncated, or replaces one that was dropped after delayedSendMicros. */
+    private boolean hasPredecessor(Table table) {
+        ClusterMetadata latest = shard.getCluster().getMetadata();
+        // Only a truncation gives a table an id from which its UUID was not derived.
+        return !table.getMetadata().uuid().equals(latest.getIdentity().computeTableUuid(table.getId()))
+                || Stream.of(new SchemaChange.DropTable(table.getKeyspaceName(), table.getName()), new SchemaChange.DropKeyspace(table.getKeyspaceName()))
+                        .anyMatch(drop -> ChangeScope.of(drop).streamTruncations(latest).anyMatch(truncation -> truncation.wallMicros() > delayedSendMicros));
     }
 
     private void requireNoIntent(TableAccess access) {
@@ -268,6 +308,8 @@ public final class Request {
         var successor = new Request(session, streamId, startNanos);
         successor.sendNanos = sendNanos;
         successor.planner = planner;
+        successor.latestSendNanos = latestSendNanos;
+        successor.delayedSendMicros = delayedSendMicros;
         successor.planCount = planCount;
         successor.hasPassedClockCheck = hasPassedClockCheck;
         successor.firstTableUuid = firstTableUuid;
@@ -309,6 +351,7 @@ public final class Request {
     /** Call it once with the request's default timestamp, in the order of the connection's requests. */
     public void recordClientTimestamp(long timestampMicros) {
         sendNanos = session.getSendTimeEstimator().estimateSendNanos(timestampMicros, startNanos);
+        latestSendNanos = startNanos - session.getSendTimeEstimator().getMinDelayNanos();
     }
 
     /** See {@link SendTimeEstimator#recordRefusedChange}. */

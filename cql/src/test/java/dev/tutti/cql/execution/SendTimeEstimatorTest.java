@@ -118,6 +118,29 @@ class SendTimeEstimatorTest implements Clock {
         assertThat(estimateDelaySeconds(162, 102)).isZero();
     }
 
+    @Test
+    void reportsMinimumDelayOnlyDuringBurst() {
+        assertThat(estimateMinDelaySeconds(100, 100)).isZero();
+        assertThat(estimateMinDelaySeconds(101, 102)).isZero();
+
+        assertThat(estimateMinDelaySeconds(110, 130)).isEqualTo(19);
+        assertThat(estimateMinDelaySeconds(111, 131)).isEqualTo(19);
+        assertThat(estimateMinDelaySeconds(112, 132)).isZero();
+    }
+
+    @Test
+    void reportsNoMinimumDelayForTimestampBeforeThatOfEarlierRequest() {
+        assertThat(estimateMinDelaySeconds(100, 100)).isZero();
+        assertThat(estimateMinDelaySeconds(120, 120)).isZero();
+
+        assertThat(estimateMinDelaySeconds(110, 121)).isZero();
+    }
+
+    private long estimateMinDelaySeconds(long timestampSeconds, long arrivalSeconds) {
+        var _ = estimateDelaySeconds(timestampSeconds, arrivalSeconds);
+        return NANOSECONDS.toSeconds(estimator.getMinDelayNanos());
+    }
+
     private long estimateDelaySeconds(long timestampSeconds, long arrivalSeconds) {
         nowSeconds = arrivalSeconds;
         return NANOSECONDS.toSeconds(getMonotonicNanos()

@@ -67,11 +67,13 @@ class KnownIssuesTest {
         var scenario = new Scenario(1, 3, 3);
         CqlClient client = connectClient(scenario, 0);
         executeStatement(scenario, client, CREATE_TABLE);
-        String insert = INSERT_FIRST + " USING TIMESTAMP " + scenario.getTimestamp();
-        executeStatement(scenario, client, insert);
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.await(client.execute(ConsistencyLevel.QUORUM, INSERT_FIRST, sendMicros));
         executeStatement(scenario, client, "TRUNCATE music.pairs");
+        scenario.simulation.runFor(Duration.ofSeconds(2));
 
-        executeStatement(scenario, client, insert);
+        // The network delivers this connection's first statement only now.
+        scenario.simulation.await(connectClient(scenario, 1).execute(ConsistencyLevel.QUORUM, INSERT_FIRST, sendMicros));
 
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("rows after the repeated write")
