@@ -6,13 +6,11 @@
 
 **Cause.** Any ready process at the address counted as the member.
 
-**Fix.** The command compares the [host id](bug-decommission-new-address.md) in that process's status. A process of b18cc03 reports none, and still counts as the member.
+**Fix.** The command compares the [host id](bug-decommission-new-address.md) in that process's readiness response. A process of b18cc03 reports none, and still counts as the member.
 
-**Another password.** If that process refuses the command's credentials, the command fails with that error, and removes nothing. The refusal proves no other cluster,
-since a member that was cut off before a change of the password gives the same. That node must be stopped for the removal. A host id in the readiness response,
-which needs no login, would separate them; it was not tried.
+**Failed attempt.** Reading the id from the status needed a login, which failed at a cluster with another password. That refusal proves no other cluster,
+since a member that was cut off before a change of the password gives the same.
 
-**Cost.** A refusal takes one more request.
+**Cost.** `/health/ready` shows the host id without a login.
 
-**Test.** `RemoveNodeCommandTest.removesNodeWhoseAddressBelongsToAnotherCluster`. `removesNodeWhoseAddressBelongsToClusterWithAnotherPassword` shows the open case.
-A fix must also add the host id to the readiness response of its mock.
+**Test.** `RemoveNodeCommandTest`.

@@ -36,11 +36,8 @@ public final class RemoveNodeCommand extends DepartureCommand {
     }
 
     /** Returns whether the process at the node's address reports another identity, as one of another cluster does. */
-    private static boolean isOtherMember(AdminClient client, MemberStatus node) {
-        ClusterStatus status = client.call(AdminEndpoint.STATUS);
-        return Statuses.findNode(status, status.reportingAddress())
-                .filter(reporter -> !reporter.isSameMember(node))
-                .isPresent();
+    private static boolean isOtherMember(AdminEndpoint.Readiness readiness, MemberStatus node) {
+        return readiness.hostId() != null && node.hostId() != null && !readiness.hostId().equals(node.hostId());
     }
 
     /**
@@ -49,7 +46,7 @@ public final class RemoveNodeCommand extends DepartureCommand {
      */
     private void requireNotServing(MemberStatus node) throws IOException {
         try (AdminClient client = createClient(node.address())) {
-            if (client.isReady() && !isOtherMember(client, node)) {
+            if (client.fetchReadiness().filter(readiness -> !isOtherMember(readiness, node)).isPresent()) {
                 throw new CommandException(
                         node.isUp()
                                 ? node.address() + " is not down; use decommission"

@@ -35,6 +35,7 @@ class RemoveNodeCommandTest {
     private boolean isUpInStatus;
     private boolean isAddressReused;
     private boolean hasNodeOtherPassword;
+    private boolean reportsHostId = true;
 
     @Test
     void removesNodeWhoseAddressBelongsToAnotherCluster() throws IOException {
@@ -67,19 +68,29 @@ class RemoveNodeCommandTest {
         assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
     }
 
-    @Nested
-    class RemoveNodeKnownIssuesTest {
-        @Test
-        @ExpectedFailure(LOGIN_ERROR)
-        void removesNodeWhoseAddressBelongsToClusterWithAnotherPassword() throws IOException {
-            isAddressReused = true;
-            hasNodeOtherPassword = true;
+    @Test
+    void removesNodeWhoseAddressBelongsToClusterWithAnotherPassword() throws IOException {
+        isAddressReused = true;
+        hasNodeOtherPassword = true;
 
-            int exitCode = runCommand(HttpURLConnection.HTTP_OK);
+        int exitCode = runCommand(HttpURLConnection.HTTP_OK);
 
-            assertThat(exitCode).as("exit code with output: %s", output).isZero();
-            assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
-        }
+        assertThat(exitCode).as("exit code with output: %s", output).isZero();
+        assertThat(requestedPaths).contains(AdminEndpoint.REMOVE_NODE.path());
+    }
+
+    @Test
+    void refusesServingNodeThatReportsNoHostId() throws IOException {
+        reportsHostId = false;
+
+        assertThat(runCommand(HttpURLConnection.HTTP_OK)).isOne();
+        assertThat(output.toString()).contains(ADDRESS, "still serves clients");
+    }
+
+    private Map<String, Object> createReadiness() {
+        return reportsHostId
+                ? Map.of("state", "SERVING", "hostId", new UUID(0, isAddressReused ? 2 : 1))
+                : Map.of("state", "SERVING");
     }
 
     private int runCommand(int readinessCode) throws IOException {
@@ -88,7 +99,7 @@ class RemoveNodeCommandTest {
                     String path = exchange.getRequestURI().getPath();
                     requestedPaths.add(path);
                     byte[] body =
-                            AdminJson.encode(path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : Map.of());
+                            AdminJson.encode(path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : createReadiness());
                     int statusCode =
                             path.equals(AdminClient.READINESS_PATH) ? readinessCode : HttpURLConnection.HTTP_OK;
                     if (hasNodeOtherPassword && path.equals(AdminEndpoint.STATUS.path()) && isRequestForNode()) {

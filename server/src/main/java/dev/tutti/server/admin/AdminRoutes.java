@@ -157,6 +157,10 @@ final class AdminRoutes {
             return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
         }
         DataNode node = target.getDataNode();
+        NodeInfo member = node.getCluster().getMetadata().getNode(node.getCluster().getLocalNodeId());
+        if (member == null) {
+            return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node has left its cluster");
+        }
         List<CompletableFuture<Boolean>> probes = IntStream.range(
                         0, node.getDataServices().size())
                 .mapToObj(index -> CompletableFuture.supplyAsync(
@@ -164,7 +168,7 @@ final class AdminRoutes {
                         .completeOnTimeout(false, SHARD_PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS))
                 .toList();
         return probes.stream().allMatch(CompletableFuture::join)
-                ? HttpReply.ofJson(Map.of("state", state))
+                ? HttpReply.ofJson(new AdminEndpoint.Readiness(state, member.hostId()))
                 : HttpReply.ofFailure(
                         SERVICE_UNAVAILABLE, "a shard has not responded for " + SHARD_PROBE_TIMEOUT_SECONDS + " s");
     }

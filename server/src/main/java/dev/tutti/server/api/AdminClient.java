@@ -1,5 +1,6 @@
 package dev.tutti.server.api;
 
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.server.security.PemFiles;
@@ -66,10 +67,21 @@ public final class AdminClient implements AutoCloseable {
 
     /** Returns whether the node accepts CQL clients; false if it cannot be reached. */
     public boolean isReady() {
+        return fetchReadinessBody().isPresent();
+    }
+
+    /** Returns empty unless {@link #isReady} holds. Needs no login. */
+    public Optional<AdminEndpoint.Readiness> fetchReadiness() {
+        return fetchReadinessBody().map(body -> AdminJson.decode(body, AdminEndpoint.Readiness.class));
+    }
+
+    private Optional<byte[]> fetchReadinessBody() {
         try {
-            return send(createRequest(READINESS_PATH).timeout(QUERY_TIMEOUT)).statusCode() == HttpURLConnection.HTTP_OK;
+            return Optional.of(send(createRequest(READINESS_PATH).timeout(QUERY_TIMEOUT)))
+                    .filter(response -> response.statusCode() == HttpURLConnection.HTTP_OK)
+                    .map(HttpResponse::body);
         } catch (AdminException _) {
-            return false;
+            return Optional.empty();
         }
     }
 

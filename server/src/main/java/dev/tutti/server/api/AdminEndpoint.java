@@ -1,5 +1,8 @@
 package dev.tutti.server.api;
 
+import java.util.UUID;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -25,6 +28,13 @@ import java.util.List;
 public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> requestType, Class<R> responseType) {
     /** The body of a request or response that has no fields. */
     public record Empty() {}
+
+    /**
+     * The body of a successful response to {@link AdminClient#READINESS_PATH}.
+     *
+     * @param hostId null if the node runs b18cc03
+     */
+    public record Readiness(NodeState state, @JsonProperty(required = false) @Nullable UUID hostId) {}
 
     /** The body of a response whose status is not 200. */
     public record Failure(String error) {}
