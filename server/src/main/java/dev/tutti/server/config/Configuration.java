@@ -38,6 +38,10 @@ public record Configuration(
         if (file != null) {
             values.putAll(ConfigurationFile.readValues(file));
         }
+        // Both keys name the replaced node, so the option overrides either one in the file.
+        if (Boolean.parseBoolean(overrides.get("replace"))) {
+            values.remove("replace_address");
+        }
         values.putAll(overrides);
         var binder = new SettingsBinder(values);
         Configuration configuration = bind(binder, values);

@@ -98,6 +98,10 @@ public record ClusterCredentials(Path directory) {
             throw new IOException(getCaFile() + " is missing, and a new CA would overwrite " + keyFile
                     + ". Copy ca.pem from a node's directory, or use an empty directory for a new cluster");
         }
+        if (Files.exists(directory.resolve("nodes"))) {
+            throw new IOException(getCaFile() + " and " + keyFile + " are missing, and the existing nodes would reject"
+                    + " the certificates of a new CA. Restore both files, or use an empty directory for a new CA");
+        }
         CertificateAuthority authority = CertificateAuthority.generate();
         writePrivateFile(keyFile, authority.identity().formatKey());
         writePrivateFile(getCaFile(), authority.identity().formatCertificate());

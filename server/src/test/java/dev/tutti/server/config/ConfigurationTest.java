@@ -114,6 +114,15 @@ class ConfigurationTest {
     }
 
     @Test
+    void prefersReplaceOptionToReplaceAddressInFile(@TempDir Path configurationDirectory) throws IOException {
+        Path file = Files.writeString(configurationDirectory.resolve("tutti.yaml"), "replace_address: 127.0.15.2\n");
+
+        var configuration = Configuration.load(file, Map.of("listen_address", "127.0.15.1", "replace", "true"));
+
+        assertThat(configuration.dataNode().cluster().replacedAddress()).isEqualTo("127.0.15.1");
+    }
+
+    @Test
     void replacesOwnAddressUnlessAnotherIsNamed() {
         var own = Configuration.load(null, Map.of("listen_address", "127.0.15.1", "replace", "true"));
         var other = own.withOverrides(Map.of("replace_address", "127.0.15.2"));

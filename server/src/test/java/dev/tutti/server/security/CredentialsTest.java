@@ -46,6 +46,16 @@ class CredentialsTest {
     }
 
     @Test
+    void createsNoSecondCaBesideNodeCertificates() throws IOException {
+        Files.delete(cluster.directory().resolve("ca-key.pem"));
+        Files.delete(cluster.getCaFile());
+
+        assertThatThrownBy(() -> cluster.generate(List.of(SECOND_ADDRESS))).hasMessageContaining("ca-key.pem are missing");
+
+        assertThat(cluster.getCaFile()).doesNotExist();
+    }
+
+    @Test
     void givesNodesNoPasswordAndNoCaKey() throws IOException {
         String caKey = Files.readString(cluster.directory().resolve("ca-key.pem"));
 
