@@ -1,6 +1,5 @@
 package dev.tutti.cluster;
 
-import dev.tutti.cluster.paxos.LateChangeDetector;
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.Bootstrap;
@@ -35,6 +34,7 @@ import dev.tutti.cluster.paxos.AdoptionConfirmer;
 import dev.tutti.cluster.paxos.CreationTimeCorrector;
 import dev.tutti.cluster.paxos.FillReportBatcher;
 import dev.tutti.cluster.paxos.IntentCoordinator;
+import dev.tutti.cluster.paxos.LateChangeDetector;
 import dev.tutti.cluster.paxos.LateWriteDetector;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.SoleAcceptorGuard;
@@ -71,7 +71,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final AdoptionConfirmer confirmer;
     private final IntentCoordinator intentCoordinator;
     private final LateWriteDetector lateWrites;
-private final LateChangeDetector lateChanges;
+    private final LateChangeDetector lateChanges;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final ForeignClusterCheck foreignClusterCheck;
@@ -133,7 +133,7 @@ private final LateChangeDetector lateChanges;
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         lateWrites = new LateWriteDetector(context);
-lateChanges = new LateChangeDetector(context);
+        lateChanges = new LateChangeDetector(context);
         intentCoordinator =
                 new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites, gossiper, lease);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);
@@ -233,7 +233,7 @@ lateChanges = new LateChangeDetector(context);
         CreationTimeCorrector.start(context, proposer, board::isAlive);
         confirmer.start();
         lateWrites.start();
-lateChanges.start();
+        lateChanges.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
         board.addListener((nodeId, status) -> {
@@ -353,8 +353,8 @@ lateChanges.start();
 
     @Override
     public void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos) {
-lateChanges.requireNoLaterChange(change, latest, lease.getEarliestArrivalNanos(sendNanos));
-}
+        lateChanges.requireNoLaterChange(change, latest, lease.getEarliestArrivalNanos(sendNanos));
+    }
 
     @Override
     public void recordWrite(int tableId, long arrivalNanos) {

@@ -103,6 +103,13 @@ class ShellExactnessTest {
     }
 
     @Test
+    void infersNoDialectFromSkippedLine() throws Exception {
+        createTable("id int PRIMARY KEY, path text");
+
+        importFile("\"Title\"\nid,path\n1,a\\\\\\\\b\n", "WITH SKIPROWS = 1").assertFailure("line 3 is ambiguous");
+    }
+
+    @Test
     void keepsBackslashesBesideValuesInTheStyleOfDsbulk() throws Exception {
         createTable("id int PRIMARY KEY, liked boolean, path text, years set<int>");
         String content = "id,liked,path\n1,1,\"\\\\\\\\server, share\"\n";

@@ -37,7 +37,9 @@ public final class RemoveNodeCommand extends DepartureCommand {
 
     /** Returns whether the process at the node's address reports another identity, as one of another cluster does. */
     private static boolean isOtherMember(AdminEndpoint.Readiness readiness, MemberStatus node) {
-        return readiness.hostId() != null && node.hostId() != null && !readiness.hostId().equals(node.hostId());
+        return readiness.hostId() != null
+                && node.hostId() != null
+                && !readiness.hostId().equals(node.hostId());
     }
 
     /**
@@ -46,7 +48,9 @@ public final class RemoveNodeCommand extends DepartureCommand {
      */
     private void requireNotServing(MemberStatus node) throws IOException {
         try (AdminClient client = createClient(node.address())) {
-            if (client.fetchReadiness().filter(readiness -> !isOtherMember(readiness, node)).isPresent()) {
+            if (client.fetchReadiness()
+                    .filter(readiness -> !isOtherMember(readiness, node))
+                    .isPresent()) {
                 throw new CommandException(
                         node.isUp()
                                 ? node.address() + " is not down; use decommission"

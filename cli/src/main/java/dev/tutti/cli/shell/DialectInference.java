@@ -108,7 +108,7 @@ final class DialectInference {
         }
         String prefix;
         try (InputStream input = Files.newInputStream(file)) {
-            prefix = new String(input.readNBytes(PREFIX_LENGTH), copy.encoding());
+            prefix = skipLines(new String(input.readNBytes(PREFIX_LENGTH), copy.encoding()), copy.skippedLineCount());
         }
         if (copy.escapesFormulas().orElseGet(() -> isMarkedExport(copy, prefix))) {
             return List.of(TUTTI);
@@ -120,6 +120,11 @@ final class DialectInference {
                 .filter(dialect -> dialect != TUTTI || copy.escapesFormulas().isEmpty())
                 .filter(dialect -> !hasQuotedHeader || !dialect.escapesWithBackslash())
                 .toList();
+    }
+
+    private static String skipLines(String text, int lineCount) {
+        String[] parts = text.split("\r\n?|\n", lineCount + 1);
+        return parts.length == lineCount + 1 ? parts[lineCount] : "";
     }
 
     /**

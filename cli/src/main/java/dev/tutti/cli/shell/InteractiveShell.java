@@ -32,7 +32,7 @@ final class InteractiveShell {
                 .terminal(terminal)
                 .parser(new StatementParser())
                 .completer((lineReader, line, candidates) ->
-                        new CqlCompleter(session.getSession()).complete(lineReader, line, candidates))
+                        new CqlCompleter(session.getLastSession()).complete(lineReader, line, candidates))
                 .history(new SecretFreeHistory())
                 .variable(LineReader.HISTORY_FILE, historyFile)
                 .variable(LineReader.SECONDARY_PROMPT_PATTERN, "%P . ")
@@ -47,7 +47,10 @@ final class InteractiveShell {
     void run() {
         terminal.writer()
                 .println("Connected to cluster '"
-                        + session.getSession().getMetadata().getClusterName().orElse("")
+                        + session.getLastSession()
+                                .getMetadata()
+                                .getClusterName()
+                                .orElse("")
                         + "' at consistency level QUORUM. Type HELP for help.");
         while (true) {
             try {
@@ -73,7 +76,7 @@ final class InteractiveShell {
 
     private String createPrompt() {
         return "tutti"
-                + session.getSession().getKeyspace().map(name -> ":" + name).orElse("") + "> ";
+                + session.getLastSession().getKeyspace().map(name -> ":" + name).orElse("") + "> ";
     }
 
     private boolean confirmNextPage() {

@@ -45,6 +45,11 @@ final class ShellSession implements AutoCloseable {
         session.forceCloseAsync().toCompletableFuture().join();
     }
 
+    /** Returns the session without reconnecting. Its keyspace and metadata stay readable if it is closed. */
+    CqlSession getLastSession() {
+        return session;
+    }
+
     CqlSession getSession() {
         if (session.isClosed()) {
             replaceSession();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tutti.cli.TuttiCommand;
-import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminJson;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -98,8 +96,8 @@ class RemoveNodeCommandTest {
                 HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral(ADDRESS), 0), 0, "/", exchange -> {
                     String path = exchange.getRequestURI().getPath();
                     requestedPaths.add(path);
-                    byte[] body =
-                            AdminJson.encode(path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : createReadiness());
+                    byte[] body = AdminJson.encode(
+                            path.equals(AdminEndpoint.STATUS.path()) ? createStatus() : createReadiness());
                     int statusCode =
                             path.equals(AdminClient.READINESS_PATH) ? readinessCode : HttpURLConnection.HTTP_OK;
                     if (hasNodeOtherPassword && path.equals(AdminEndpoint.STATUS.path()) && isRequestForNode()) {

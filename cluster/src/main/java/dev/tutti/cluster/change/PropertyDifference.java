@@ -67,6 +67,8 @@ public final class PropertyDifference {
     private static <T> List<T> excludeShared(List<T> records, List<T> baselineRecords) {
         Set<T> sharedRecords = Collections.newSetFromMap(new IdentityHashMap<>());
         sharedRecords.addAll(baselineRecords);
-        return records.stream().filter(record -> !sharedRecords.contains(record)).toList();
+        return records.stream()
+                .filter(record -> !sharedRecords.contains(record))
+                .toList();
     }
 }

@@ -55,8 +55,10 @@ public final class LateChangeDetector {
         if (context.getNowNanos() - deadlineNanos < 0) {
             return;
         }
-        Set<String> unpublishedProperties = Set.copyOf(PropertyDifference.listChangedProperties(recordedMetadata, latest));
-        ClusterMetadata preview = MetadataEditor.previewChange(latest, change, context.loop().getClock().getWallMicros());
+        Set<String> unpublishedProperties =
+                Set.copyOf(PropertyDifference.listChangedProperties(recordedMetadata, latest));
+        ClusterMetadata preview = MetadataEditor.previewChange(
+                latest, change, context.loop().getClock().getWallMicros());
         for (String property : PropertyDifference.listChangedProperties(latest, preview)) {
             if (unpublishedProperties.contains(property)
                     || changeNanosByProperty.getOrDefault(property, historyStartNanos) - deadlineNanos >= 0) {

@@ -46,7 +46,8 @@ final class Proposals {
             Consumer<ClusterMetadata> onDecided) {
         ClusterService cluster = request.getShard().getCluster();
         long sendNanos = request.getSendNanos();
-        Consumer<ClusterMetadata> precondition = createRoleCheck(request).andThen(latest -> cluster.requireNoLaterChange(change, latest, sendNanos));
+        Consumer<ClusterMetadata> precondition =
+                createRoleCheck(request).andThen(latest -> cluster.requireNoLaterChange(change, latest, sendNanos));
         CompletableFuture<ClusterMetadata> proposal = change instanceof SchemaChange schemaChange
                 ? cluster.proposeWithIntent(
                         schemaChange,

@@ -1,15 +1,13 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.change.ChangeScope;
-import dev.tutti.cluster.change.SchemaChange;
-import java.util.concurrent.TimeUnit;
-import dev.tutti.cql.schema.Table;
-import dev.tutti.cluster.metadata.TableMetadata;
 import static java.util.Objects.requireNonNull;
 
+import dev.tutti.cluster.change.ChangeScope;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
@@ -21,12 +19,14 @@ import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -225,7 +225,8 @@ public final class Request {
         if (delayedSendMicros < metadata.gracePolicy().creationMicros() && hasPredecessor(table)) {
             throw new CqlException(
                     ErrorCode.OVERLOADED,
-                    "The write was delayed past a TRUNCATE or DROP of " + table + ", so nothing was written. To backdate a write, use USING TIMESTAMP");
+                    "The write was delayed past a TRUNCATE or DROP of " + table
+                            + ", so nothing was written. To backdate a write, use USING TIMESTAMP");
         }
     }
 
@@ -234,8 +235,12 @@ public final class Request {
         ClusterMetadata latest = shard.getCluster().getMetadata();
         // Only a truncation gives a table an id from which its UUID was not derived.
         return !table.getMetadata().uuid().equals(latest.getIdentity().computeTableUuid(table.getId()))
-                || Stream.of(new SchemaChange.DropTable(table.getKeyspaceName(), table.getName()), new SchemaChange.DropKeyspace(table.getKeyspaceName()))
-                        .anyMatch(drop -> ChangeScope.of(drop).streamTruncations(latest).anyMatch(truncation -> truncation.wallMicros() > delayedSendMicros));
+                || Stream.of(
+                                new SchemaChange.DropTable(table.getKeyspaceName(), table.getName()),
+                                new SchemaChange.DropKeyspace(table.getKeyspaceName()))
+                        .anyMatch(drop -> ChangeScope.of(drop)
+                                .streamTruncations(latest)
+                                .anyMatch(truncation -> truncation.wallMicros() > delayedSendMicros));
     }
 
     private void requireNoIntent(TableAccess access) {

@@ -157,7 +157,8 @@ final class AdminRoutes {
             return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
         }
         DataNode node = target.getDataNode();
-        NodeInfo member = node.getCluster().getMetadata().getNode(node.getCluster().getLocalNodeId());
+        NodeInfo member =
+                node.getCluster().getMetadata().getNode(node.getCluster().getLocalNodeId());
         if (member == null) {
             return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node has left its cluster");
         }

@@ -1,6 +1,5 @@
 package dev.tutti.server.api;
 
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.server.security.PemFiles;
@@ -16,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking client of one node's admin API. Thread-safe. Calls fail with {@link AdminException}. */

@@ -1,8 +1,6 @@
 package dev.tutti.server.api;
 
-import java.util.UUID;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import org.jspecify.annotations.Nullable;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -18,6 +16,8 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operation of the admin API. A query is a GET without a body; a command is a POST with a JSON body.
@@ -34,7 +34,9 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
      *
      * @param hostId null if the node runs b18cc03
      */
-    public record Readiness(NodeState state, @JsonProperty(required = false) @Nullable UUID hostId) {}
+    public record Readiness(
+            NodeState state,
+            @JsonProperty(required = false) @Nullable UUID hostId) {}
 
     /** The body of a response whose status is not 200. */
     public record Failure(String error) {}

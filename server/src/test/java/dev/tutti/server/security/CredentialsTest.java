@@ -50,7 +50,8 @@ class CredentialsTest {
         Files.delete(cluster.directory().resolve("ca-key.pem"));
         Files.delete(cluster.getCaFile());
 
-        assertThatThrownBy(() -> cluster.generate(List.of(SECOND_ADDRESS))).hasMessageContaining("ca-key.pem are missing");
+        assertThatThrownBy(() -> cluster.generate(List.of(SECOND_ADDRESS)))
+                .hasMessageContaining("ca-key.pem are missing");
 
         assertThat(cluster.getCaFile()).doesNotExist();
     }

@@ -39,17 +39,19 @@ class AbandonedAttemptTest {
     }
 
     @ParameterizedTest
-    @CsvSource(delimiter = ';', value = {
-        GRANT + "; REVOKE SELECT ON KEYSPACE music FROM reader",
-        "ALTER ROLE reader WITH SUPERUSER = true; ALTER ROLE reader WITH SUPERUSER = false",
-        "ALTER ROLE reader WITH LOGIN = true; ALTER ROLE reader WITH LOGIN = false",
-        "DROP ROLE IF EXISTS writer; CREATE ROLE writer",
-        "CREATE ROLE writer; DROP ROLE writer",
-        "ALTER TABLE music.pairs WITH default_time_to_live = 1; ALTER TABLE music.pairs WITH default_time_to_live = 0",
-        "ALTER TABLE music.pairs ADD other int; ALTER TABLE music.pairs DROP other",
-        "DROP TYPE IF EXISTS music.point; CREATE TYPE music.point (x int)",
-        ALTER_KEYSPACE + "2};" + ALTER_KEYSPACE + "3}"
-    })
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                GRANT + "; REVOKE SELECT ON KEYSPACE music FROM reader",
+                "ALTER ROLE reader WITH SUPERUSER = true; ALTER ROLE reader WITH SUPERUSER = false",
+                "ALTER ROLE reader WITH LOGIN = true; ALTER ROLE reader WITH LOGIN = false",
+                "DROP ROLE IF EXISTS writer; CREATE ROLE writer",
+                "CREATE ROLE writer; DROP ROLE writer",
+                "ALTER TABLE music.pairs WITH default_time_to_live = 1; ALTER TABLE music.pairs WITH default_time_to_live = 0",
+                "ALTER TABLE music.pairs ADD other int; ALTER TABLE music.pairs DROP other",
+                "DROP TYPE IF EXISTS music.point; CREATE TYPE music.point (x int)",
+                ALTER_KEYSPACE + "2};" + ALTER_KEYSPACE + "3}"
+            })
     void refusesChangeThatWouldUndoLaterOne(String change, String laterChange) {
         assertThat(deliverAfterRetry(change, laterChange).message()).contains("could undo a later change");
 
@@ -71,7 +73,9 @@ class AbandonedAttemptTest {
 
     @Test
     void acceptsDelayedChangeThatUndoesNothing() {
-        assertThat(deliverAfterRetry(GRANT, "GRANT MODIFY ON KEYSPACE music TO reader").message()).isEmpty();
+        assertThat(deliverAfterRetry(GRANT, "GRANT MODIFY ON KEYSPACE music TO reader")
+                        .message())
+                .isEmpty();
     }
 
     @ParameterizedTest
@@ -91,7 +95,10 @@ class AbandonedAttemptTest {
         requireSuccess(promptClient, "DROP TABLE music.pairs");
         requireSuccess(promptClient, CREATE_TABLE);
 
-        assertThat(scenario.simulation.await(delayedClient.execute(QUORUM, INSERT, sendMicros)).error()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(scenario.simulation
+                        .await(delayedClient.execute(QUORUM, INSERT, sendMicros))
+                        .error())
+                .isEqualTo(ErrorCode.OVERLOADED);
         assertThat(requireSuccess(promptClient, SELECT).values()).isEmpty();
     }
 
@@ -120,7 +127,10 @@ class AbandonedAttemptTest {
         CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
         long baseMicros = scenario.getTimestamp();
         for (int index = 0; index < 10; index++) {
-            assertThat(scenario.simulation.await(client.execute(QUORUM, INSERT, baseMicros + index)).message()).isEmpty();
+            assertThat(scenario.simulation
+                            .await(client.execute(QUORUM, INSERT, baseMicros + index))
+                            .message())
+                    .isEmpty();
             scenario.simulation.runFor(Duration.ofMillis(400));
             requireSuccess(promptClient, TRUNCATE);
         }
@@ -130,13 +140,19 @@ class AbandonedAttemptTest {
     private CqlResponse deliverAfterRetry(String statement, String laterStatement) {
         long sendMicros = scenario.getTimestamp();
         scenario.simulation.runFor(DELAY);
-        assertThat(scenario.simulation.await(promptClient.execute(QUORUM, statement, sendMicros)).message()).isEmpty();
+        assertThat(scenario.simulation
+                        .await(promptClient.execute(QUORUM, statement, sendMicros))
+                        .message())
+                .isEmpty();
         requireSuccess(promptClient, laterStatement);
         return scenario.simulation.await(delayedClient.execute(QUORUM, statement, sendMicros));
     }
 
     private void assertWriteIsStored(String write, long timestampMicros) {
-        assertThat(scenario.simulation.await(delayedClient.execute(QUORUM, write, timestampMicros)).message()).isEmpty();
+        assertThat(scenario.simulation
+                        .await(delayedClient.execute(QUORUM, write, timestampMicros))
+                        .message())
+                .isEmpty();
         assertThat(requireSuccess(promptClient, SELECT).values()).containsExactly(1);
     }
 

@@ -73,7 +73,8 @@ class KnownIssuesTest {
         scenario.simulation.runFor(Duration.ofSeconds(2));
 
         // The network delivers this connection's first statement only now.
-        scenario.simulation.await(connectClient(scenario, 1).execute(ConsistencyLevel.QUORUM, INSERT_FIRST, sendMicros));
+        scenario.simulation.await(
+                connectClient(scenario, 1).execute(ConsistencyLevel.QUORUM, INSERT_FIRST, sendMicros));
 
         assertThat(executeStatement(scenario, client, SELECT))
                 .as("rows after the repeated write")
