@@ -28,6 +28,7 @@ public final class ReadinessTracker {
     private final ReplicaTable table;
     private final StateStore store;
     private final RollbackDetector rollbacks;
+    private final OnlyCopyVerifier onlyCopies;
     private final int nodeId;
 
     /** The replicas that were filled at their last update, since the last report. */
@@ -44,6 +45,7 @@ public final class ReadinessTracker {
         this.table = table;
         this.store = store;
         this.rollbacks = rollbacks;
+        onlyCopies = new OnlyCopyVerifier(context);
         nodeId = context.cluster().getLocalNodeId();
     }
 
@@ -68,6 +70,7 @@ public final class ReadinessTracker {
                 promoteReplica(replica, requiredStamp);
             }
         }
+        onlyCopies.startScanIfNeeded();
         if (!unloggedRebuildEnds.isEmpty()) {
             logRebuildEnds();
         }
@@ -97,7 +100,7 @@ public final class ReadinessTracker {
                 vouchIfProven(replica, requiredStamp);
             }
         }
-        if (isUnfilled && !isReporting && isFilled(replica, requiredStamp)) {
+        if (isUnfilled && !isReporting && isFilled(replica, requiredStamp) && !onlyCopies.queueScanIfNeeded(replica)) {
             filledReplicas.add(replica);
         }
     }
@@ -142,6 +145,7 @@ public final class ReadinessTracker {
 
     /** A new epoch may have replaced the links by which a replica was judged filled. */
     public void onMetadataChanged() {
+        onlyCopies.onMetadataChanged();
         filledReplicas.clear();
     }
 
