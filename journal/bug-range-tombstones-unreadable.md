@@ -18,8 +18,10 @@ with a boundary behind those rows. The same reads took 0.9 to 1.2 s.
 the newest one over its first key supersedes, as in a queue. Each part costs three passes over the header.
 
 Three nodes with 1 GiB got 60 MB of tombstones while one was paused; one run each. With the default timeout, all 8 reads succeeded, in up to 5.3 s. With a timeout of 20 s, which keeps tombstones
-in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](bug-torn-large-response.md): `RowDigest` expects the newest tombstone in the first part, so one in a later part counts as a write. That is open; `RowDigestKnownIssuesTest.reportsNoChangeForNewerRangeTombstoneInLaterResult` shows it.
-That can now also fail a read with over 8 MiB of unrepaired tombstones beside more repaired ones than the limit, which used to be one result.
+in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](bug-torn-large-response.md): `RowDigest` expected the newest tombstone in the first part, so one in a later part counted as a write.
+The same could fail a read with over 8 MiB of unrepaired tombstones beside more repaired ones than the limit, which used to be one result.
+
+The digest now accepts a tombstone that any part of the earlier pass had, since all of those precede the moment that the response shows. It keeps the stamps from 2 s before the statement on, and the maximum of older ones. `RowDigestTest` holds that.
 
 **Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it
 admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and

@@ -7,6 +7,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,10 +29,14 @@ final class RowDigest {
     private long tombstoneCount;
     private boolean isEmpty = true;
 
-    /** The newest partition or range tombstone of the first result, whose slices include those of the others. */
+    /** The newest partition or range tombstone of the first result. It may lack those beyond its boundary. */
     private long firstDeletionStamp = Long.MIN_VALUE;
 
-    private long lastDeletionStamp = Long.MIN_VALUE;
+    /** The newest such tombstone of all results that is not recent. */
+    private long maxOldDeletionStamp = Long.MIN_VALUE;
+
+    /** Recent deletions may arrive in any order, so the newest does not stand for the others. */
+    private final LongHashSet recentDeletionStamps = new LongHashSet();
 
     /** @param boundary if not null, the rows that a read passes before it are left out */
     RowDigest(byte @Nullable [] boundary) {
@@ -48,11 +53,25 @@ final class RowDigest {
             } else if (row.keyKind() != RowKeys.STATIC
                     && deletesBeyondBoundary(command, row)
                     && atom.reset(row).next()) {
-                lastDeletionStamp = Math.max(lastDeletionStamp, atom.stamp());
+                addDeletion(command, atom.stamp());
             }
         }
-        firstDeletionStamp = isEmpty ? lastDeletionStamp : firstDeletionStamp;
         isEmpty = false;
+    }
+
+    private void addDeletion(ReadCommand command, long stamp) {
+        if (isEmpty) {
+            firstDeletionStamp = Math.max(firstDeletionStamp, stamp);
+        }
+        if (stamp > computeRecentStamp(command)) {
+            recentDeletionStamps.add(stamp);
+        } else {
+            maxOldDeletionStamp = Math.max(maxOldDeletionStamp, stamp);
+        }
+    }
+
+    private static long computeRecentStamp(ReadCommand command) {
+        return (command.nowSeconds() - RECENT_SECONDS) * MICROS_PER_SECOND;
     }
 
     private boolean deletesBeyondBoundary(ReadCommand command, RowCursor tombstone) {
@@ -67,7 +86,7 @@ final class RowDigest {
 
     /** Recent tombstones count, since they reveal a row that came and went. Repair omits older ones at any time. */
     private void addRow(ReadCommand command, RowCursor row, AtomCursor atom) {
-        long recentStamp = (command.nowSeconds() - RECENT_SECONDS) * MICROS_PER_SECOND;
+        long recentStamp = computeRecentStamp(command);
         long keyHash = row.computeKeyHash();
         boolean hasMarker = false;
         for (atom.reset(row); atom.next(); ) {
@@ -105,6 +124,10 @@ final class RowDigest {
     }
 
     boolean isUnchangedSince(RowDigest earlier) {
-        return hash == earlier.hash && lastDeletionStamp <= earlier.firstDeletionStamp;
+        return hash == earlier.hash
+                && maxOldDeletionStamp <= Math.max(earlier.maxOldDeletionStamp, earlier.firstDeletionStamp)
+                && recentDeletionStamps.stream()
+                        .allMatch(stamp ->
+                                stamp <= earlier.firstDeletionStamp || earlier.recentDeletionStamps.contains(stamp));
     }
 }
