@@ -10,3 +10,5 @@ a cluster of which it knows no address, so the simulator's operator still suppli
 **Cost.** A joiner that starts more than 5 minutes before all seeds needs a restart.
 
 **Tests.** `MembershipTest.endsStartupOfJoinerWhoseSeedHasLeft`, `formsClusterWhoseSeedsStartTenMinutesApart`; in simulation only.
+
+Seed 61060714 on a741b9c6 paused a joiner's only seed for longer than that limit, and reported the exit as unexplained. The simulator now restarts the node, but only while all its seeds are stalled.

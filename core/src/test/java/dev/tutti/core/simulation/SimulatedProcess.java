@@ -105,6 +105,11 @@ public final class SimulatedProcess {
         isPaused = true;
     }
 
+    /** Returns whether the process is paused or its disk is stalled. */
+    public boolean isStalled() {
+        return isPaused || simulation.getNowNanos() < diskStallEndNanos;
+    }
+
     public void resume() {
         isPaused = false;
         while (!isPaused && !deferredTasks.isEmpty()) {

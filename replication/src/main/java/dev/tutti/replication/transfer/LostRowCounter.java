@@ -11,8 +11,8 @@ import java.util.Set;
 
 /**
  * Counts the rows that an audit receives although the watermark says that the receiver has them. A partition with a
- * later atom on either side may differ by a write in flight, so it does not count. Nor does a row that
- * compaction may have purged. Used by one thread at a time.
+ * later atom on either side may differ by a write in flight, so it does not count. Nor does one with an atom that
+ * compaction may have purged on the other side. Used by one thread at a time.
  */
 final class LostRowCounter {
     private final TransferScope.Garbage garbage;
@@ -28,7 +28,7 @@ final class LostRowCounter {
 
     void visitRow(PartitionKey key, RowCursor row) {
         for (atom.reset(row); atom.next(); ) {
-            if (atom.stamp() > garbage.watermark()) {
+            if (atom.stamp() > garbage.watermark() || PurgeTime.compute(atom) <= garbage.maxHorizonMicros()) {
                 recentPartitions.add(key);
                 return;
             }
@@ -42,23 +42,13 @@ final class LostRowCounter {
             Mutation partition = Mutation.readFrom(input);
             int rowCount = 0;
             for (row.reset(partition.rows()); row.next(); ) {
-                rowCount += mayBePurged(row) ? 0 : 1;
+                rowCount++;
                 visitRow(partition.key(), row);
             }
             lostRowCount += recentPartitions.contains(partition.key()) ? 0 : rowCount;
         }
         recentPartitions.removeIf(
                 key -> page.end() == null || !key.equals(page.end().key()));
-    }
-
-    private boolean mayBePurged(RowCursor row) {
-        for (atom.reset(row); atom.next(); ) {
-            if (PurgeTime.compute(atom) > garbage.maxHorizonMicros()
-                    && !PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros())) {
-                return false;
-            }
-        }
-        return true;
     }
 
     long getLostRowCount() {

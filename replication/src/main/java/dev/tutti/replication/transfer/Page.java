@@ -23,6 +23,8 @@ final class Page {
     private boolean isStarted;
     private boolean hasRow;
     private int leafCount;
+    private boolean startsInsidePartition;
+    private boolean endsInsidePartition;
 
     /** @param mayBeEmpty whether a page ends where the scanner pauses, even without a row */
     Page(ScopedScanner scanner, int pageBytes, Purpose purpose, boolean mayBeEmpty) {
@@ -38,6 +40,7 @@ final class Page {
             isStarted = true;
             advanceScanner();
         }
+        startsInsidePartition = isInsidePartition();
         partitions.clear();
         rowHashes.clear();
         while (isOnSelectedRow() && partitions.length() < pageBytes) {
@@ -51,12 +54,17 @@ final class Page {
             } while (isOnSelectedRow() && !scanner.isFirstRow() && partitions.length() < 2 * pageBytes);
             partitions.endSizedBytes(rowsFieldOffset);
         }
+        endsInsidePartition = isInsidePartition();
         leafCount = Math.ceilDiv(rowHashes.size(), rowsPerLeaf);
         return new PageSummary(rowHashes.size(), sumLeaves(rowHashes, leafCount), getEnd());
     }
 
     private void advanceScanner() throws StorageException {
         hasRow = mayBeEmpty ? scanner.nextRowOrPause() : scanner.next();
+    }
+
+    private boolean isInsidePartition() {
+        return hasRow && !scanner.isFirstRow();
     }
 
     private boolean isOnSelectedRow() {
@@ -67,8 +75,12 @@ final class Page {
         return partitions.length();
     }
 
-    /** Returns the rows of differingLeaves whose hashes are not among knownHashes, which are ascending. */
-    RowBatch selectRows(BitSet differingLeaves, long[] knownHashes) {
+    /**
+     * Returns the rows of differingLeaves whose hashes are not among knownHashes, which are ascending.
+     *
+     * @param sendsWholePartitions whether to add the other rows of their partitions, and of partitions that span pages
+     */
+    RowBatch selectRows(BitSet differingLeaves, long[] knownHashes, boolean sendsWholePartitions) {
         if (knownHashes.length == 0 && differingLeaves.cardinality() == leafCount) {
             return RowBatch.compress(partitions, rowHashes.size());
         }
@@ -76,16 +88,24 @@ final class Page {
         var row = new RowCursor();
         int rowIndex = 0;
         int selectedCount = 0;
-        var input = new ByteReader(partitions.array(), 0, differingLeaves.isEmpty() ? 0 : partitions.length());
+        var input = new ByteReader(
+                partitions.array(), 0, differingLeaves.isEmpty() && !sendsWholePartitions ? 0 : partitions.length());
         while (input.hasRemaining()) {
             int partitionOffset = selected.length();
             PartitionKey.readFrom(input).writeTo(selected);
             int rowsFieldOffset = selected.beginSizedBytes();
             int rowsLength = input.readVarInt();
-            for (row.reset(input.array(), input.skip(rowsLength), rowsLength); row.next(); rowIndex++) {
-                long hash = rowHashes.getLong(rowIndex);
-                if (differingLeaves.get(PageSummary.getLeaf(hash, leafCount))
-                        && Arrays.binarySearch(knownHashes, hash) < 0) {
+            int rowsOffset = input.skip(rowsLength);
+            boolean isWhole = false;
+            if (sendsWholePartitions) {
+                isWhole = (rowIndex == 0 && startsInsidePartition) || (!input.hasRemaining() && endsInsidePartition);
+                row.reset(input.array(), rowsOffset, rowsLength);
+                for (int index = rowIndex; !isWhole && row.next(); index++) {
+                    isWhole = isRowMissing(index, differingLeaves, knownHashes);
+                }
+            }
+            for (row.reset(input.array(), rowsOffset, rowsLength); row.next(); rowIndex++) {
+                if (isWhole || isRowMissing(rowIndex, differingLeaves, knownHashes)) {
                     selected.writeBytes(row.array(), row.rowOffset(), row.rowLength());
                     selectedCount++;
                 }
@@ -95,6 +115,11 @@ final class Page {
             }
         }
         return RowBatch.compress(selected, selectedCount);
+    }
+
+    private boolean isRowMissing(int rowIndex, BitSet differingLeaves, long[] knownHashes) {
+        long hash = rowHashes.getLong(rowIndex);
+        return differingLeaves.get(PageSummary.getLeaf(hash, leafCount)) && Arrays.binarySearch(knownHashes, hash) < 0;
     }
 
     static long[] sumLeaves(LongArrayList hashes, int leafCount) {

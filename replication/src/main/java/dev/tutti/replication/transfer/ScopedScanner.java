@@ -243,7 +243,7 @@ final class ScopedScanner implements AutoCloseable {
 
     private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {
         return PurgeTime.compute(atom) <= garbage.horizonMicros()
-                || PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros())
+                || (atom.stamp() <= garbage.watermark() && PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros()))
                 || garbage.droppedColumnIds().contains(atom.columnId());
     }
 }

@@ -29,7 +29,8 @@ public record TransferScope(
      *
      * @param watermark the lowest watermark of the ranges, from which horizonMicros follows
      * @param maxHorizonMicros the highest horizon of any of the ranges, under this or an earlier grace period
-     * @param maxExpiryMicros cells with an expiry at or below it are garbage at any stamp
+     * @param maxExpiryMicros cells with an expiry at or below it are garbage if their stamp is at or below watermark.
+     *     The receiver may lack a later write, and must not get only its other cells.
      */
     public record Garbage(
             long watermark,

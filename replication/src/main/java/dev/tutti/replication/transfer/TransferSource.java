@@ -64,20 +64,26 @@ public final class TransferSource {
      *
      * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
      * @param acceptsEmptyPages false if the receiver takes a page without rows for the last one
+     * @param sendsWholePartitions see {@link Page#selectRows}
      * @param isValid checked after each page is read; false ends the session with a failure
      */
     public CompletableFuture<OpenedSession> open(
-            TransferScope scope, long minShippedBytes, boolean acceptsEmptyPages, BooleanSupplier isValid) {
+            TransferScope scope,
+            long minShippedBytes,
+            boolean acceptsEmptyPages,
+            boolean sendsWholePartitions,
+            BooleanSupplier isValid) {
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
         return memory.reserveScan(scope, 0)
-                .thenCompose(_ -> openSession(scope, null, minShippedBytes, acceptsEmptyPages, isValid, memory));
+                .thenCompose(_ -> openSession(
+                        scope, null, minShippedBytes, acceptsEmptyPages, sendsWholePartitions, isValid, memory));
     }
 
     /** Opens a session over scanner, which returns what scope selects. The session's end, or a failure, closes scanner. */
     public CompletableFuture<OpenedSession> openFromScanner(TransferScope scope, PartitionScanner scanner) {
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
         return memory.reserveBytes(scanner.estimateMemoryBytes())
-                .thenCompose(_ -> openSession(scope, scanner, NO_SHIPPING, true, () -> true, memory))
+                .thenCompose(_ -> openSession(scope, scanner, NO_SHIPPING, true, false, () -> true, memory))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         scanner.close();
@@ -90,6 +96,7 @@ public final class TransferSource {
             @Nullable PartitionScanner openScanner,
             long minShippedBytes,
             boolean acceptsEmptyPages,
+            boolean sendsWholePartitions,
             BooleanSupplier isValid,
             TransferMemory memory) {
         int maxSessionCount = context.settings().maxSessionCount();
@@ -104,6 +111,7 @@ public final class TransferSource {
                 openScanner,
                 minShippedBytes,
                 acceptsEmptyPages,
+                sendsWholePartitions,
                 isValid,
                 memory);
         sessions.put(session.id, session);
@@ -174,6 +182,7 @@ public final class TransferSource {
     private final class Session {
         private final long id;
         private final Purpose purpose;
+        private final boolean sendsWholePartitions;
         private final BooleanSupplier isValid;
 
         private final @Nullable Export export;
@@ -192,9 +201,11 @@ public final class TransferSource {
                 @Nullable PartitionScanner openScanner,
                 long minShippedBytes,
                 boolean acceptsEmptyPages,
+                boolean sendsWholePartitions,
                 BooleanSupplier isValid,
                 TransferMemory memory) {
             this.id = id;
+            this.sendsWholePartitions = sendsWholePartitions;
             this.memory = memory;
             this.isValid = isValid;
 
@@ -219,8 +230,8 @@ public final class TransferSource {
             scheduleExpiry();
             boolean readsNextPage = hasNextPage;
             lastResponse = runSlice(() -> {
-                        RowBatch rows =
-                                page.selectRows(BitSet.valueOf(request.differingLeaves()), request.knownHashes());
+                        RowBatch rows = page.selectRows(
+                                BitSet.valueOf(request.differingLeaves()), request.knownHashes(), sendsWholePartitions);
                         return new PageContent(rows, readsNextPage ? page.readNext() : null);
                     })
                     .thenApply(this::createResponse);

@@ -60,6 +60,7 @@ class TransferTest {
     private final TransferSource source = new TransferSource(sender);
     private long minShippedBytes = TransferSource.NO_SHIPPING;
     private boolean acceptsEmptyPages = true;
+    private boolean sendsWholePartitions;
     private Duration receiverSliceDelay = Duration.ZERO;
 
     TransferTest() {
@@ -119,6 +120,26 @@ class TransferTest {
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
         assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 2_000})
+    void sendsAllRowsOfDifferingPartitionAndNoneOfOthers(int rowCount) {
+        sendsWholePartitions = true;
+        for (TransferContext shard : List.of(sender, receiver)) {
+            writePartitions(shard, 200, index -> index > 0);
+            write(
+                    shard,
+                    IntStream.range(0, rowCount)
+                            .mapToObj(row -> createWrite(0, row, 10))
+                            .toList());
+        }
+        write(sender, List.of(createWrite(0, rowCount / 2, 20)));
+
+        simulation.await(pull(ALL_ATOMS, _ -> {}));
+
+        assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
+        assertThat(receiver.counters().getReceivedRowCount()).isEqualTo(rowCount);
     }
 
     @Test
@@ -455,6 +476,25 @@ class TransferTest {
         assertThat(receiver.counters().getReceivedRowCount()).isOne();
     }
 
+    @Test
+    void auditsExpiredCellOfWriteAboveTheWatermark() {
+        var writer = new RowListWriter();
+        writer.beginRow(COLLECTION_ROW_KEY);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, 30, Atoms.NO_EXPIRY, new byte[1], 0, 1);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN + 1, null, 30, 1, new byte[1], 0, 1);
+        writer.endRow();
+        var mutation = new Mutation(createWrite(0, 0, 30).key(), writer.output().toByteArray());
+        mutation.assignStamp(30);
+        write(sender, List.of(mutation));
+        var garbage = new TransferScope.Garbage(20, 20, 20, 1_000_000, List.of());
+
+        simulation.await(pull(
+                new TransferScope(Purpose.AUDIT, List.of(TABLE_ID), ALL_ATOMS.ranges(), new long[2], null, garbage),
+                _ -> {}));
+
+        assertThat(hashRows(receiver)).hasSize(1).isEqualTo(hashRows(sender));
+    }
+
     /** The open bugs of transfers that README.md lists. Each test asserts the correct behavior. */
     @Nested
     class TransferKnownIssuesTest {
@@ -564,7 +604,9 @@ class TransferTest {
     }
 
     private CompletableFuture<TransferSource.OpenedSession> openSession(TransferScope scope) {
-        return Futures.callOn(sender.loop(), () -> source.open(scope, minShippedBytes, acceptsEmptyPages, () -> true));
+        return Futures.callOn(
+                sender.loop(),
+                () -> source.open(scope, minShippedBytes, acceptsEmptyPages, sendsWholePartitions, () -> true));
     }
 
     private CompletableFuture<Void> pull(TransferScope scope, ImportGuard guard) {

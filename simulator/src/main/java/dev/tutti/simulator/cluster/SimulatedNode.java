@@ -107,6 +107,15 @@ public final class SimulatedNode {
                         .allMatch(address -> cluster.getLatestMetadata().getNodeByAddress(address) == null);
     }
 
+    /** Returns whether the node has seeds other than itself and retired nodes, and each {@link SimulatedProcess#isStalled}. */
+    public boolean areAllSeedsStalled() {
+        List<SimulatedNode> others = seeds.stream()
+                .filter(seed -> !seed.equals(this) && !seed.isRetired)
+                .toList();
+        return !others.isEmpty()
+                && others.stream().allMatch(seed -> seed.getProcess().isStalled());
+    }
+
     /** Returns whether the node is out of service for good. */
     public boolean isRetired() {
         return isRetired;

@@ -106,6 +106,9 @@ final class Supervisor {
         } else if (node.isLeaving() && isExcludedByUnobservedEpoch(failure)) {
             // The restarted node is refused again, and hasLeft judges that once a serving node has the epoch.
             LOGGER.info("no serving node has published the epoch that excludes {}", node);
+        } else if (isSeedTimeout(failure) && node.areAllSeedsStalled()) {
+            // An empty node exits by design, and its restart must join once the stall has ended.
+            LOGGER.info("no seed of {} answers", node);
         } else if (!isDiskError || !nodesWithDiskErrors.contains(node)) {
             throw new AssertionError("node stopped: " + failure, failure);
         }
@@ -125,6 +128,11 @@ final class Supervisor {
                 && matcher.find()
                 && Long.parseLong(matcher.group(1))
                         > cluster.getLatestMetadata().getEpoch();
+    }
+
+    private static boolean isSeedTimeout(Throwable failure) {
+        return failure instanceof MembershipException
+                && String.valueOf(failure.getMessage()).startsWith("none of the seeds");
     }
 
     private static boolean hasLeft(SimulatedNode node) {

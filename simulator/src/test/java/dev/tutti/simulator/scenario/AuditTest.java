@@ -7,11 +7,38 @@ import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AuditTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void reportsNoLossOfLiveRowWhoseTombstoneShorterGracePeriodPurged(int auditingIndex) {
+        var scenario = new Scenario(1, 3, 3);
+        Atom value = scenario.createValue(0, 1);
+        scenario.writeToAll(
+                scenario.createKey(0),
+                value,
+                Atom.ofCellTombstone(new Cell(0, Cell.SECOND_COLUMN, Cell.NO_PATH), value.timestamp()));
+        scenario.passGrace();
+        scenario.compact(scenario.getNode(0));
+        scenario.cluster.apply(new SchemaChange.AlterTableOptions(
+                SimulatedCluster.KEYSPACE, SimulatedCluster.TABLES.getFirst(), 3_600, null, null));
+        SimulatedNode auditing = scenario.getNode(auditingIndex);
+
+        scenario.simulation.await(auditing.call(node -> node.repair(true)));
+
+        ConvergenceStatus.Counters counters =
+                auditing.getDataNode().getShard(0).convergence().getStatus().counters();
+        assertThat(counters.receivedRowCount()).isPositive();
+        assertThat(counters.auditRepairedRowCount()).isZero();
+    }
+
     @Test
     void reportsNoLossOfTombstoneThatShorterGracePeriodPurged() {
         var scenario = new Scenario(1, 3, 3);

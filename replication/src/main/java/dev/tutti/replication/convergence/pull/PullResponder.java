@@ -165,9 +165,26 @@ public final class PullResponder {
             return true;
         }
 
+        /**
+         * A row that differs in one atom carries its others too, so the receiver can store part of a write a second
+         * time. If damage then takes the first copy, only a source that is still a replica can complete that part.
+         */
+        private boolean requiresWholePartitions() {
+            int nodeId = context.cluster().getLocalNodeId();
+            return scope.purpose() != Purpose.AUDIT
+                    && links.stream()
+                            .map(link -> link.replica.getReplicaSet())
+                            .anyMatch(replicas -> !replicas.isCurrent(nodeId) || !replicas.isTarget(nodeId));
+        }
+
         private CompletableFuture<PullResponse> openSession() {
             return transferSource
-                    .open(scope, request.minShippedBytes(), request.acceptsEmptyPages(), this::isValid)
+                    .open(
+                            scope,
+                            request.minShippedBytes(),
+                            request.acceptsEmptyPages(),
+                            requiresWholePartitions(),
+                            this::isValid)
                     .thenApply(session -> respond(session, null));
         }
 
