@@ -9,6 +9,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.UnavailableRanges;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.recovery.MarkerChecks;
+import dev.tutti.replication.convergence.recovery.ReadinessRules;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
@@ -170,6 +171,9 @@ record StatusReporter(
         };
         if (readiness.mayBeInObsoleteReplicaSet(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
+        }
+        if (ReadinessRules.lacksOldRowsOfPeer(replica)) {
+            reason += "; this copy is empty, so `tutti trust-disk` applies only to the other rebuilding replica";
         }
         if (replica.getState() == ReplicaState.UNCONFIRMED && context.storage().isDiskFull()) {
             reason +=

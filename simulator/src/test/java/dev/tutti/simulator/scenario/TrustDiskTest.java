@@ -9,6 +9,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which rebuilds the operator's override ends. */
 class TrustDiskTest {
@@ -87,6 +89,38 @@ class TrustDiskTest {
 
         assertThat(countUnreadyRanges(nodes.getFirst())).isZero();
         scenario.converge();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsNoRebuildOfEmptyCopyWhilePeerHasOldRows(boolean isRestarted) {
+        var scenario = new Scenario(1, 2, 2);
+        SimulatedNode damaged = scenario.getNode(0);
+        SimulatedNode replaced = scenario.getNode(1);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.flush(damaged);
+        var disk = damaged.getMachine().getDisk();
+        var damagedFiles = disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .toList();
+        scenario.writeToAll(key, scenario.createValue(1, 2));
+        scenario.converge();
+        replaced.getMachine().losePower();
+        damagedFiles.forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
+        scenario.restart(damaged);
+        replaceDisk(scenario, replaced);
+        if (isRestarted) {
+            scenario.cluster.getNodes().forEach(scenario::restart);
+        }
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        trustDisk(scenario, replaced);
+        scenario.simulation.runFor(SETTLE_TIME);
+        trustDisk(scenario, damaged);
+        scenario.converge();
+
+        scenario.requireAllCopies(key, 2);
     }
 
     private static void replaceDisk(Scenario scenario, SimulatedNode node) {

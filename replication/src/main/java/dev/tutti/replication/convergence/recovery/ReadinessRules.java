@@ -111,7 +111,17 @@ public final class ReadinessRules {
         }
         return replica.getPhase() == Phase.WHOLE
                 || (!replica.isBusy()
+                        && !lacksOldRowsOfPeer(replica)
                         && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp)));
+    }
+
+    /** Returns whether an override would make a peer exchange its old rows for the snapshot of this empty copy. */
+    public static boolean lacksOldRowsOfPeer(RangeReplica replica) {
+        return replica.getPhase() == Phase.REBUILDING
+                && replica.getStep() != Step.ROUNDS
+                && !replica.hasOldRows()
+                && replica.getLinks().stream()
+                        .anyMatch(link -> link.isReportedAs(SourceFlags.HAS_OLD_ROWS) && !link.peer.isDeclaredDead());
     }
 
     /** A peer that is unreachable or has not reported on the range counts as a source: it may be a write's only holder. */

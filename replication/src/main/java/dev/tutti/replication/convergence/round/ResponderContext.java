@@ -22,7 +22,9 @@ public record ResponderContext(
     /** Returns the {@link SourceFlags} that peers are told. */
     public int getSourceFlags(RangeReplica replica) {
         boolean isNoSource = replica.getPhase() == Phase.FILLING || replica.getStep() != Step.ROUNDS;
-        int flags = replica.getSourceFlags() | (isNoSource ? SourceFlags.NO_SOURCE : 0);
+        int flags = replica.getSourceFlags()
+                | (isNoSource ? SourceFlags.NO_SOURCE : 0)
+                | (replica.hasOldRows() ? SourceFlags.HAS_OLD_ROWS : 0);
         return flags & ~(rollbacks.mayHaveLostOnlyAdoption(replica) ? SourceFlags.INTACT : 0);
     }
 

@@ -408,6 +408,11 @@ public final class RangeReplica {
         return columns.get(IS_NEW_MEMBER, row) != 0;
     }
 
+    /** See {@link SourceFlags#HAS_OLD_ROWS}. Damage that loses the stored state makes every copy a new member. */
+    public boolean hasOldRows() {
+        return state == ReplicaState.REBUILD_DISCARDING && (!isNewMember() || rebuildCount > 0);
+    }
+
     public long getDiscardBound() {
         return columns.get(DISCARD_BOUND, row);
     }

@@ -23,6 +23,9 @@ public final class SourceFlags {
      */
     public static final int NO_SOURCE = 1 << 5;
 
+    /** It is rebuilding, and has yet to discard the rows from before the rebuild. */
+    public static final int HAS_OLD_ROWS = 1 << 6;
+
     private SourceFlags() {}
 
     /** Returns whether flags has every bit of flag. */
