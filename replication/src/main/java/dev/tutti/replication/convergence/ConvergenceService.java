@@ -131,6 +131,7 @@ public final class ConvergenceService implements Convergence {
                     new RoundResponder(responderContext).start(this::requestRound);
                     pullResponder.start();
                     partitionRepairer.start();
+                    discarder.start();
                     return CompletableFuture.allOf(rounds.runAllRounds(), rackWitnesses.start());
                 })
                 .thenCompose(_ -> {

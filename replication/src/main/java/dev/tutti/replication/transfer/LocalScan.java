@@ -9,7 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads local rows in slices of the audit and sends them nowhere, so that storage checks their blocks. */
+/** Reads local rows in slices and sends them nowhere, so that storage checks their blocks. */
 public final class LocalScan {
     private final PartitionScanner scanner;
     private final int sliceBytes;
@@ -22,7 +22,8 @@ public final class LocalScan {
     }
 
     /** Fails with {@link StorageException} at a damaged block, which storage also reports. Call it on the shard's loop. */
-    public static CompletableFuture<Void> readRanges(TransferContext context, List<Integer> tableIds, BitSet ranges) {
+    public static CompletableFuture<Void> readRanges(
+            TransferContext context, List<Integer> tableIds, BitSet ranges, Purpose purpose) {
         var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null);
         return context.loop()
                 .getMemory()
@@ -34,7 +35,7 @@ public final class LocalScan {
                                     context.storage().openScanner(request),
                                     context.settings().pageBytes());
                             return Futures.repeatWhile(
-                                            context.loop(), () -> context.runBlocking(Purpose.AUDIT, scan::readSlice))
+                                            context.loop(), () -> context.runBlocking(purpose, scan::readSlice))
                                     .whenComplete((_, _) -> scan.scanner.close());
                         });
     }

@@ -13,6 +13,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.transfer.LocalScan;
+import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.TransferException;
 import dev.tutti.replication.transfer.TransferScope;
 import java.util.ArrayDeque;
@@ -140,7 +141,7 @@ public final class Auditor {
         List<Integer> tableIds = context.getTableIds(replicas.getFirst().keyspace.keyspaceId);
         return ranges.isEmpty() || tableIds.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : LocalScan.readRanges(context.transfer(), tableIds, ranges);
+                : LocalScan.readRanges(context.transfer(), tableIds, ranges, Purpose.AUDIT);
     }
 
     private CompletableFuture<Void> auditBatch(List<Link> links) {

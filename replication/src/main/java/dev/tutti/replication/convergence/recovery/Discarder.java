@@ -41,6 +41,7 @@ public final class Discarder {
     private final StateStore store;
     private final Sealer sealer;
     private final Runnable progressListener;
+    private final SourceVerifier sourceVerifier;
     private final Set<RangeReplica> candidates = new LinkedHashSet<>();
 
     /** The requests that wait for a replica in {@link ReplicaState#FILL_DISCARDING}, in their order. */
@@ -61,7 +62,12 @@ public final class Discarder {
         this.store = store;
         this.sealer = sealer;
         this.progressListener = progressListener;
+        sourceVerifier = new SourceVerifier(context, table, progressListener);
         nextCleanupNanos = context.getNowNanos();
+    }
+
+    public void start() {
+        sourceVerifier.start();
     }
 
     /** Durably starts a rebuild of the damaged ranges, and only then lets storage serve them again. */
@@ -143,11 +149,15 @@ public final class Discarder {
             return;
         }
         candidates.removeIf(replica -> replica.isRetired() || !canDiscard(replica));
-        if (!candidates.isEmpty()) {
-            KeyspaceReplicas keyspace = candidates.iterator().next().keyspace;
+        sourceVerifier.startVerification(candidates);
+        List<RangeReplica> verified = candidates.stream()
+                .filter(replica -> !sourceVerifier.needsVerification(replica))
+                .toList();
+        if (!verified.isEmpty()) {
+            KeyspaceReplicas keyspace = verified.getFirst().keyspace;
             discardOldAtoms(
                     keyspace,
-                    candidates.stream()
+                    verified.stream()
                             .filter(replica -> replica.keyspace.equals(keyspace))
                             .toList());
         } else if (context.getNowNanos() - nextCleanupNanos >= 0) {
