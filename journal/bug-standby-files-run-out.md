@@ -1,11 +1,20 @@
-# Schema changes on full disks use up the standby files (open)
+# Schema changes on full disks used up the standby files
 
 **Found by** a model-run test of the metadata acceptors, on real processes.
 
 **Symptom.** Another program kept two of three disks full. After nine `CREATE TABLE`s, every QUORUM read timed out and `DROP` was refused, while `tutti status` reported no unreadable range.
+With blocks of 1 KiB, the first `DROP` failed.
 
-**Cause.** `StandbyFiles.overwriteFile` truncates a standby file to its content, and the other program takes the freed blocks. Each growth of the metadata past a block thus uses up one of eight files.
+**Cause.** `StandbyFiles` truncated a standby file to its content, and the other program took the freed blocks. Each growth of the metadata past a block thus used up one of eight files.
+It also assumed that a file could grow to a multiple of 4 KiB without a new block.
 
-**What a fix needs.** The files could keep their allocation. That was not tried.
+**Fix.** The content is padded with zeros after its CBOR, which b18cc03 ignores too, so no file changes its size. The pool has a file for every manifest and metadata file at once.
+While it is incomplete, a file that came from it is replaced only through it.
 
-**Test.** `StandbyFilesKnownIssuesTest.replacesFileThatGrowsBlockByBlock`, an expected failure.
+**Rejected.** Space allocated beyond the end of a file is freed whenever the file shrinks.
+
+**Cost.** The pool takes 7 MiB and 1 MiB per shard, instead of 8 MiB. On a full disk, each replacement writes up to 1 MiB.
+
+**Still open.** A file above 1 MiB, such as the metadata of about 150 tables with 50 columns each, needs free space. The symptom is then the same.
+
+**Tests.** `StandbyFilesTest.replacesGrowingFilesWithoutChangingTheSizeOfAny`. `StandbyFilesKnownIssuesTest.replacesFileThatOutgrowsStandbyFiles` is an expected failure.

@@ -104,7 +104,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         var dataDirectory = DataDirectory.lock(fileSystem, configuration.node().dataDirectory());
         try {
             int shardCount = dataDirectory.resolveShardCount(configuration.node());
-            fileSystem.createStandbyFiles(dataDirectory.getPath());
+            fileSystem.createStandbyFiles(dataDirectory.getPath(), shardCount);
             var server = new TuttiServer(
                     configuration.withOverrides(Map.of("shards", Integer.toString(shardCount))),
                     fileSystem,

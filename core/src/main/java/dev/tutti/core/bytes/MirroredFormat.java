@@ -47,6 +47,18 @@ public record MirroredFormat(int minVersion, int version) {
         return null;
     }
 
+    /**
+     * Returns a file of the even sizeBytes whose content is that of encoded, followed by zeros. Every content is a CBOR
+     * value, after which {@link Cbor} reads nothing.
+     *
+     * @param encoded a result of {@link #encode} of at most sizeBytes
+     */
+    public static byte[] padToSize(byte[] encoded, int sizeBytes) {
+        byte[] content = Arrays.copyOfRange(encoded, HEADER_BYTES, encoded.length / 2);
+        return new MirroredFormat(Bytes.getInt(encoded, Integer.BYTES))
+                .encode(Arrays.copyOf(content, sizeBytes / 2 - HEADER_BYTES));
+    }
+
     private static int computeChecksum(byte[] encoded, int start, int length) {
         return Bytes.computeChecksum(encoded, start + Integer.BYTES, length - Integer.BYTES);
     }

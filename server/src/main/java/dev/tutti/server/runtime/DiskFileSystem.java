@@ -36,9 +36,12 @@ public final class DiskFileSystem implements FileSystem {
         descriptors = new DescriptorCache(maxReadOnlyFileCount, file -> openDescriptors(file, Mode.READ));
     }
 
-    /** Lets {@link #replaceAtomically} work without free space within directory, which the caller has locked. */
-    public void createStandbyFiles(Path directory) throws IOException {
-        var files = new StandbyFiles(this, directory);
+    /**
+     * Lets {@link #replaceAtomically} work without free space within directory, which the caller has locked.
+     * Its content there must be in {@link dev.tutti.core.bytes.MirroredFormat}, and may be padded.
+     */
+    public void createStandbyFiles(Path directory, int shardCount) throws IOException {
+        var files = new StandbyFiles(this, directory, shardCount);
         files.allocateFiles();
         standbyFiles = files;
     }
@@ -47,7 +50,9 @@ public final class DiskFileSystem implements FileSystem {
     public void replaceAtomically(Path file, byte[] content) throws IOException {
         StandbyFiles files = standbyFiles;
         try {
-            FileSystem.super.replaceAtomically(file, content);
+            if (files == null || !files.isOccupiedBy(file) || !files.tryReplace(file, content)) {
+                FileSystem.super.replaceAtomically(file, content);
+            }
         } catch (DiskFullException e) {
             if (files == null || !files.tryReplace(file, content)) {
                 throw e;

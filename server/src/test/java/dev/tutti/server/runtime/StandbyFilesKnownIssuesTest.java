@@ -12,15 +12,13 @@ import org.junit.jupiter.api.io.TempDir;
 class StandbyFilesKnownIssuesTest {
     @Test
     @ExpectedFailure("replacement without free space")
-    void replacesFileThatGrowsBlockByBlock(@TempDir Path directory) throws IOException {
+    void replacesFileThatOutgrowsStandbyFiles(@TempDir Path directory) throws IOException {
         Path target = Files.writeString(directory.resolve("metadata"), "original");
-        var standbyFiles = new StandbyFiles(new DiskFileSystem(), directory);
+        var standbyFiles = new StandbyFiles(new DiskFileSystem(), directory, 1);
         standbyFiles.allocateFiles();
 
-        for (int blockCount = 1; blockCount <= 20; blockCount++) {
-            assertThat(standbyFiles.tryReplace(target, new byte[blockCount * 4096]))
-                    .as("replacement without free space")
-                    .isTrue();
-        }
+        assertThat(standbyFiles.tryReplace(target, StandbyFilesTest.encodeValue(new byte[1 << 20])))
+                .as("replacement without free space")
+                .isTrue();
     }
 }
