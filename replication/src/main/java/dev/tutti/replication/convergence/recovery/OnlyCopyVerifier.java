@@ -4,6 +4,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.transfer.LocalScan;
+import dev.tutti.replication.transfer.Purpose;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -100,6 +101,6 @@ final class OnlyCopyVerifier {
         List<Integer> tableIds = context.getTableIds(keyspaceId);
         return tableIds.isEmpty()
                 ? CompletableFuture.completedFuture(null)
-                : LocalScan.readRanges(context.transfer(), tableIds, ranges);
+                : LocalScan.readRanges(context.transfer(), tableIds, ranges, Purpose.AUDIT);
     }
 }
