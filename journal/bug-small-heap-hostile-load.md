@@ -12,7 +12,7 @@ One node was paused for 6 s in every 18. All shared three cores, so most of the 
 | With `OverdraftLimiter` too | 0 of 4 | |
 
 A further run of 400 s had no exit, and its copies were identical after a repair of 6 s. On commit f5969414, `tutti bench hostile --duration 60m --seed 260` passed with the same heaps:
-no exit, no wrong answer, and all 99,093 requests of the well-behaved client succeeded, with a p99 of 354 ms.
+no exit, no wrong answer, and all 99,093 requests of the well-behaved client succeeded, with a p99 of 354 ms. With `--seed 280` on 58aefeeb, on two cores per node, it passed again: one of that client's 86,752 requests timed out, and the p99 was 477 ms.
 
 **Cause.** A reservation above its pool ran alone only within that pool. A read, both ends of transfers and a compaction each held four to eight copies of a value.
 Up to 120 MiB more was reserved by nothing: finished reads that a local read or a waiting merge retained, the last write in the cache's splice, the hints' merger and

@@ -32,9 +32,9 @@ Each bug's file has its cost. These matter most:
 | A node reboots while too few other acceptors answer | [Its ranges with one copy wait](bug-old-disk-from-factor-one.md) too |
 | A process restarts just after another node failed | [It serves about 10 s later](bug-old-disk-with-marker.md) |
 | An acceptor changes its address while another is down | [It waits](bug-copy-votes-beside-original.md) |
-| A node has reached no peer for 10 s | [It refuses the requests that need its clock](bug-cut-off-drifting-clock.md) |
+| A node joins or leaves a range | [Repairs from it send whole partitions](bug-cancelled-source-tears-write.md) |
 | Of three nodes, two lose their link and the third has a wrong clock | [All refuse writes with a TTL](bug-expired-sample-stops-all-coordinators.md) |
-| A node reaches no peer | [It refuses writes with a TTL, even at ONE](bug-cut-off-state-survives-pause.md) |
+| A node reaches no peer, as the survivor of two | Even at ONE, [it refuses](bug-cut-off-state-survives-pause.md) reads and writes of values with a TTL, `now()`, and writes without a client's timestamp |
 | A `TRUNCATE` or `DROP` starts over 1.9 s late, and its table is being written | [It is refused](bug-late-truncate.md) |
 | Values of many MiB are repaired on a small heap | [Reads of such values can fail](bug-small-heap-hostile-load.md) |
 | A node has lost both copies in `cluster/metadata` | [It starts only once the other acceptors answer](bug-stale-seed-discards-ranges.md) |
