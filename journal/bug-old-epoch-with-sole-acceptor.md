@@ -15,6 +15,9 @@ In simulation it also decided an epoch a second time, alone or with an acceptor 
 - A node without metadata takes an epoch that names it the only acceptor only if its marker or vote exists and shows no later one. It applies the entry that it has accepted for the next epoch.
 - An only acceptor that learns a successor for which it has no vote recovers its votes again.
 
+A model-run test of that fix found two gaps. The waiting acceptor still confirmed its epoch to a restored peer, which served 107 stale QUORUM reads; it now refuses inquiries.
+With a damaged vote it also waited for a peer that needed its metadata; that peer's request now counts as an answer.
+
 Waiting for every seed that is no member was rejected. The metadata keeps no former addresses, so a cluster that had shrunk or moved would be unavailable after each reboot.
 
 **What no fix can cover.** After a reboot, with seeds that the small cluster could have had, the node and its only peer see exactly what they would after an ordinary reboot of that cluster.

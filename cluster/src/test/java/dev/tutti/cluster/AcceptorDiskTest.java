@@ -268,6 +268,49 @@ class AcceptorDiskTest {
         assertThat(cluster.waitForFailure(termination)).hasMessageContaining("--seeds " + member.getAddress());
     }
 
+    @Test
+    void keepsFounderRunningWhenYoungerClusterNamesItAsSeed() {
+        cluster = TestCluster.start(1);
+        cluster.runForSeconds(5);
+        Node younger = cluster.addNode("rack1");
+        younger.start(List.of(younger.getAddress()), null).getService();
+        younger.machine.losePower();
+
+        younger.start();
+        cluster.runForSeconds(5);
+
+        assertThat(cluster.get(0).getService().getTermination()).isNotDone();
+    }
+
+    @Test
+    void confirmsNoObsoleteEpochToRestoredPeer() {
+        cluster = TestCluster.start(2);
+        List<SimulatedDisk.Image> images = cluster.nodes.stream()
+                .map(node -> node.machine.getDisk().createImage())
+                .toList();
+        addAcceptors();
+        stopAllNodes();
+        for (int index = 0; index < images.size(); index++) {
+            cluster.get(index).machine.getDisk().restore(images.get(index));
+            cluster.get(index).start();
+        }
+        cluster.runForSeconds(5);
+
+        assertThat(confirmEpoch(cluster.get(1))).isFalse();
+    }
+
+    @Test
+    void suppliesLostMetadataFromOnlyAcceptorWithDamagedVote() {
+        cluster = TestCluster.start(2);
+        stopAllNodes();
+        damageFiles(cluster.get(0), "vote");
+        damageFiles(cluster.get(1), "metadata");
+
+        startNodes(cluster.nodes);
+
+        cluster.get(1).propose(createKeyspace("music", 1));
+    }
+
     private void decommissionNode(Node node) {
         cluster.runForSeconds(5);
         node.propose(new RingChange.Decommission(node.getId()));

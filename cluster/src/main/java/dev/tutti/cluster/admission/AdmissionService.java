@@ -53,6 +53,9 @@ public final class AdmissionService {
                     + ", not to clusterName=" + request.clusterName() + " in dataCenter=" + request.dataCenter());
         }
         if (request.formerClusterId() != null) {
+            if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {
+                guard.recordAnswer(request.candidate().address());
+            }
             return supplyLostMetadata(request.candidate().diskId());
         }
         if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {

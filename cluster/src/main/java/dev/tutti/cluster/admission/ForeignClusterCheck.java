@@ -73,9 +73,11 @@ public final class ForeignClusterCheck implements Gossiper.ForeignClusterListene
     }
 
     private boolean handleSeedProbe(String senderAddress, ClusterIdentity sender) {
-        boolean mustStop = !context.getClusterId().equals(sender.id())
-                && isUnused()
-                && isLaterClusterOfSameName(sender.name(), sender.foundingMicros());
+        // Any cluster can name this address as a seed, so only the founding times show which one is older.
+        ClusterIdentity identity = context.getMetadata().getIdentity();
+        boolean mustStop = isUnused()
+                && identity.name().equals(sender.name())
+                && identity.foundingMicros() > sender.foundingMicros();
         if (mustStop) {
             stopListener.accept(new MembershipException(describeSecondCluster(senderAddress)
                     + " that names this address as a seed; empty the data directory and start with --seeds "

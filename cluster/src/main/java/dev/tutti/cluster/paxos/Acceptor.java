@@ -216,6 +216,10 @@ public final class Acceptor {
         }
         enterInstance(epoch);
         Ballot ballot = request.ballot();
+        if (ballot == null && guard.mayLackLaterEpoch()) {
+            // The sender would count any answer as a confirmation of its epoch.
+            return MemberContext.refuse("epoch=" + headEpoch + " may be obsolete");
+        }
         boolean isFenced = fence.isFenced(epoch);
         if (ballot == null || isFenced || vote.promised().isAbove(ballot)) {
             if (isFenced && ballot != null) {
