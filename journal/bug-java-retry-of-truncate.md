@@ -20,10 +20,12 @@ The table is from their sources. With a timeout per attempt, a retry is as safe 
 **Fix.** `RetryGuard` replaces the errors that the first two retry, including those that precede the compilation.
 Java 4 always gets `Invalid`, since the network can delay even a prompt refusal. That error says that nothing changed, and is one of the few whose message the driver keeps.
 Python gets `WriteTimeout` after 0.1 s, since its retry may be the first request of a connection, whose timestamp proves nothing.
-After `Unprepared`, the connection's next execution of that id counts as sent with the first. The script then lost nothing, in 5 trials.
+After `Unprepared`, the node's next execution of that id counts as sent with the first. The script then lost nothing, in 5 trials.
 
 A change may be a speculative execution if the same change is decided after its arrival, or is pending or under 2 s old and the table has had no write since.
 It is then refused if any write began after it was sent, not only 1.9 s after. The first condition alone left losses in 6 of 40 trials, and both in 0 of 40.
+A model-run test of the fix found two gaps. Java's query builder marks `TRUNCATE` as idempotent, and a first attempt that arrived after its retry's success deleted writes. A change now also counts as
+a duplicate if a recent one has a later client timestamp. And the retry after `Unprepared` can take another connection, so those attempts are now recorded per node (`UnpreparedAttempts`).
 
 **Cost.** A Java 4 application must itself repeat such a statement, even if only its coordinator refuses it, as with a full disk. Python learns less from a slow refusal.
 Of overlapping truncations of a table that is being written, all but the first can fail.

@@ -26,7 +26,7 @@ class UnpreparedChangeTest {
         assertThat(client.receiveAll()).isEmpty();
         client.prepare(TRUNCATE);
 
-        assertThat(client.call(execute)).isInstanceOf(Result.class);
+        assertThat(node.connect().call(execute)).isInstanceOf(Result.class);
         long retrySendNanos = node.cluster.getLastChangeSendNanos();
         assertThat(client.call(execute)).isInstanceOf(Result.class);
 

@@ -36,6 +36,11 @@ public sealed interface SchemaChange extends MetadataChange
         };
     }
 
+    /** Returns what {@link #withClientTimestamp} has set, or null. */
+    default @Nullable Long clientTimestamp() {
+        return null;
+    }
+
     /** A column without an id. The order of the definitions of one key kind is the order of that key. */
     record ColumnDefinition(String name, ColumnKind kind, String type, boolean isDescending) {}
 

@@ -149,6 +149,7 @@ public final class IntentCoordinator {
                                 requiresAllMembers,
                                 sendNanos,
                                 () -> followsOriginal.getNow(false)
+                                        || isOvertaken(change, planned, sendNanos)
                                         || ChangeScope.of(change).wasTruncatedBetween(planned, metadata)))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.of(CANCELLATION_CAUSE))))
                 .thenCompose(refusalCause -> {
@@ -183,6 +184,19 @@ public final class IntentCoordinator {
                                 .toList(),
                         sendNanos - context.toNanos(MAX_DELAY_INTERVALS))
                 .thenApply(mayBeWritten -> !mayBeWritten);
+    }
+
+    /** Returns whether planned has the same change with a later client timestamp, from about sendNanos or after: possibly its retry. */
+    private boolean isOvertaken(SchemaChange change, ClusterMetadata planned, long sendNanos) {
+        Long clientTimestamp = change.clientTimestamp();
+        long minWallMicros = context.loop().getClock().getWallMicros()
+                - TimeUnit.NANOSECONDS.toMicros(
+                        context.getNowNanos() - sendNanos + context.toNanos(MAX_DELAY_INTERVALS));
+        return clientTimestamp != null
+                && ChangeScope.of(change)
+                        .streamTruncations(planned)
+                        .anyMatch(truncation -> truncation.clientTimestamp() > clientTimestamp
+                                && truncation.wallMicros() >= minWallMicros);
     }
 
     /** Completes with the cause of the change's refusal, if there is one. */

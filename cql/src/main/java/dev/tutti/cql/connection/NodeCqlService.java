@@ -25,6 +25,7 @@ public final class NodeCqlService implements CqlService {
     private final List<Shard> shards;
     private final StatementCache statements;
     private final EventBroadcaster events;
+    private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
     private final Set<CqlConnection> unrecognizedConnections = ConcurrentHashMap.newKeySet();
     private volatile boolean isRefusingRequests;
 
@@ -88,6 +89,10 @@ public final class NodeCqlService implements CqlService {
 
     StatementCache getStatements() {
         return statements;
+    }
+
+    UnpreparedAttempts getUnpreparedAttempts() {
+        return unpreparedAttempts;
     }
 
     EventBroadcaster getEvents() {

@@ -5,12 +5,8 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.cql.statement.StatementId;
 import dev.tutti.replication.request.RequestFailure;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -22,12 +18,10 @@ final class RetryGuard {
     /** The shortest default timeout of a driver, less the delay that the intent's owner tolerates. */
     private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private static final int MAX_UNPREPARED_COUNT = 256;
     private static final Set<ErrorCode> RETRIED_CODES =
             Set.of(ErrorCode.UNAVAILABLE, ErrorCode.IS_BOOTSTRAPPING, ErrorCode.OVERLOADED);
 
     private final DriverKind driver;
-    private final SequencedMap<UUID, Long> sendNanosByUnpreparedKey = new LinkedHashMap<>();
 
     RetryGuard(DriverKind driver) {
         this.driver = driver;
@@ -52,21 +46,5 @@ final class RetryGuard {
             return Failures.toWriteError(request, failure, Failures.WriteType.SIMPLE);
         }
         return error;
-    }
-
-    /** Records a request that gets Unprepared, which every driver has to retry. */
-    void recordUnprepared(Request request, StatementId id) {
-        sendNanosByUnpreparedKey.putIfAbsent(id.key(), request.getSendNanos());
-        if (sendNanosByUnpreparedKey.size() > MAX_UNPREPARED_COUNT) {
-            sendNanosByUnpreparedKey.pollFirstEntry();
-        }
-    }
-
-    /** Makes the first execution of id after Unprepared count as sent with the attempt that got that error. */
-    void restoreSendTime(Request request, StatementId id) {
-        Long sendNanos = sendNanosByUnpreparedKey.isEmpty() ? null : sendNanosByUnpreparedKey.remove(id.key());
-        if (sendNanos != null) {
-            request.recordEarlierAttempt(sendNanos);
-        }
     }
 }

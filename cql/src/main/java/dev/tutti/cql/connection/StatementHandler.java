@@ -93,7 +93,6 @@ final class StatementHandler {
         StatementId id = StatementId.read(body);
         QueryOptions options = QueryOptions.read(body);
         request.recordClientTimestamp(options.timestampMicros());
-        retryGuard.restoreSendTime(request, id);
         request.plan(new PreparedExecution(this, id, options));
     }
 
@@ -108,7 +107,7 @@ final class StatementHandler {
         @Override
         public CqlException convertError(Request request, CqlException error) {
             if (error.getCode() == ErrorCode.UNPREPARED) {
-                handler.retryGuard.recordUnprepared(request, id);
+                handler.service.getUnpreparedAttempts().recordUnprepared(request, id);
             }
             CompiledStatement statement = handler.statements.findCached(id.key());
             return statement == null ? error : handler.retryGuard.convertError(request, statement.text(), error);
@@ -135,6 +134,9 @@ final class StatementHandler {
         request.setOptions(options, id.resultVersion() == statement.id().resultVersion());
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
+        if (statement.plan().getKind() == RequestKind.OTHER) {
+            service.getUnpreparedAttempts().restoreSendTime(request, id);
+        }
         execute(request, statement.plan(), values);
     }
 

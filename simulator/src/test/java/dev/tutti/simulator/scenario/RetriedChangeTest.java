@@ -117,6 +117,22 @@ class RetriedChangeTest {
     }
 
     @Test
+    void keepsWriteIfFirstAttemptArrivesAfterSuccessOfRetry() {
+        CqlClient delayedClient = frontEnds.connect(scenario.getNode(1), 0, FrontEnds.ADMINISTRATOR);
+        scenario.simulation.await(delayedClient.execute(QUORUM, SELECT, scenario.getTimestamp()));
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(1));
+        requireSuccess(TRUNCATE);
+        requireSuccess(INSERT);
+        scenario.simulation.runFor(Duration.ofMillis(100));
+
+        CqlResponse response = scenario.simulation.await(delayedClient.execute(QUORUM, TRUNCATE, sendMicros));
+
+        assertThat(requireSuccess(SELECT).values()).containsExactly(1);
+        assertThat(response.message()).contains("just made the same change");
+    }
+
+    @Test
     void appliesTruncationsThatAlternateWithWrites() {
         for (int index = 0; index < 5; index++) {
             requireSuccess(INSERT);
