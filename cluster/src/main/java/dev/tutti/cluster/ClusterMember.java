@@ -133,7 +133,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
         confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
         lateWrites = new LateWriteDetector(context);
-        lateChanges = new LateChangeDetector(context);
+        lateChanges = new LateChangeDetector(context, lease);
         intentCoordinator =
                 new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites, gossiper, lease);
         fillReports = new FillReportBatcher(context, proposer, fetcher, board);

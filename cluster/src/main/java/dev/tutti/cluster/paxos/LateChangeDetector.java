@@ -5,6 +5,7 @@ import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.PropertyDifference;
 import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -18,6 +19,7 @@ public final class LateChangeDetector {
     private static final int MAX_PROPERTY_COUNT = 4096;
 
     private final MemberContext context;
+    private final MetadataLease lease;
 
     /** When this node published the last change of each property; the oldest first. */
     private final SequencedMap<String, Long> changeNanosByProperty = new LinkedHashMap<>();
@@ -27,7 +29,8 @@ public final class LateChangeDetector {
 
     private ClusterMetadata recordedMetadata;
 
-    public LateChangeDetector(MemberContext context) {
+    public LateChangeDetector(MemberContext context, MetadataLease lease) {
+        this.lease = lease;
         this.context = context;
         historyStartNanos = context.getNowNanos();
         recordedMetadata = context.getMetadata();
@@ -37,7 +40,19 @@ public final class LateChangeDetector {
         context.log().addListener(this::recordChanges);
     }
 
+    /** The epochs that a node skips after a long pause may have changed a property and restored it. */
+    private void clearHistoryAfterPause(ClusterMetadata metadata) {
+        long nowNanos = context.getNowNanos();
+        if (metadata.getEpoch() > recordedMetadata.getEpoch() + 1
+                && nowNanos - lease.getEarliestArrivalNanos(nowNanos)
+                        >= context.toNanos(IntentCoordinator.MAX_DELAY_INTERVALS)) {
+            changeNanosByProperty.clear();
+            historyStartNanos = nowNanos;
+        }
+    }
+
     private void recordChanges(ClusterMetadata metadata) {
+        clearHistoryAfterPause(metadata);
         if (!metadata.hasSameSchemaAndRoles(recordedMetadata)) {
             for (String property : PropertyDifference.listChangedProperties(recordedMetadata, metadata)) {
                 changeNanosByProperty.putLast(property, context.getNowNanos());
@@ -55,6 +70,7 @@ public final class LateChangeDetector {
         if (context.getNowNanos() - deadlineNanos < 0) {
             return;
         }
+        clearHistoryAfterPause(latest);
         Set<String> unpublishedProperties =
                 Set.copyOf(PropertyDifference.listChangedProperties(recordedMetadata, latest));
         ClusterMetadata preview = MetadataEditor.previewChange(

@@ -72,6 +72,22 @@ class AbandonedAttemptTest {
     }
 
     @Test
+    void refusesChangeWhosePropertyWasRestoredDuringPause() {
+        String change = "ALTER TABLE music.pairs WITH comment = 'changed'";
+        scenario.getNode(0).getProcess().pause();
+        scenario.isolateNode(scenario.getNode(0));
+        var response = delayedClient.execute(QUORUM, change);
+        scenario.simulation.runFor(DELAY);
+        requireSuccess(promptClient, change);
+        requireSuccess(promptClient, "ALTER TABLE music.pairs WITH comment = ''");
+
+        scenario.simulation.getNetwork().heal();
+        scenario.getNode(0).getProcess().resume();
+
+        assertThat(scenario.simulation.await(response).message()).contains("could undo a later change");
+    }
+
+    @Test
     void acceptsDelayedChangeThatUndoesNothing() {
         assertThat(deliverAfterRetry(GRANT, "GRANT MODIFY ON KEYSPACE music TO reader")
                         .message())
