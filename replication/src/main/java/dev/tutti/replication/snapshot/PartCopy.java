@@ -6,6 +6,7 @@ import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyPosition;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CopyProgress;
 import dev.tutti.storage.file.BlockVerifier;
+import dev.tutti.storage.file.FileSummary;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.snapshot.SavedView;
 import java.io.Closeable;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +55,7 @@ final class PartCopy implements Closeable {
 
     private long copiedBytes;
     private boolean isComplete;
+    private @Nullable FileSummary damagedSource;
 
     PartCopy(
             FileSystem fileSystem,
@@ -105,6 +108,7 @@ final class PartCopy implements Closeable {
         try {
             copyFileSlice(savedView, name, partialFile);
         } catch (MalformedDataException e) {
+            damagedSource = source == null ? null : source.getSummary();
             throw new SnapshotException("file " + links.getPath(partName, name) + " is damaged: " + e.getMessage());
         }
     }
@@ -168,6 +172,11 @@ final class PartCopy implements Closeable {
         for (SortedFile file : openFiles) {
             file.close();
         }
+    }
+
+    /** Describes the node's own file in which this copy has found a corrupt block, if any. */
+    Optional<FileSummary> findDamagedSource() {
+        return Optional.ofNullable(damagedSource);
     }
 
     CopyProgress getProgress() {

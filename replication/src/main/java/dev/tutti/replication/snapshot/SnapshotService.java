@@ -27,12 +27,17 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
+import dev.tutti.replication.transfer.LocalScan;
+import dev.tutti.replication.transfer.Purpose;
+import dev.tutti.storage.file.FileSummary;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +58,9 @@ public final class SnapshotService {
      * mount from taking all threads of compaction and repair.
      */
     private final List<CompletableFuture<?>> lastCopies;
+
+    /** The loops of the shards whose {@link #startDamageScan} is running. */
+    private final Set<EventLoop> scanningLoops = ConcurrentHashMap.newKeySet();
 
     /** @param linkDirectory on the file system of the shards' files */
     public SnapshotService(
@@ -210,11 +218,27 @@ public final class SnapshotService {
                         .thenApply(hasMore ->
                                 hasMore && shard.getMonotonicNanos() - startNanos < SnapshotProtocol.STEP_NANOS));
         return step.handle((_, _) -> copy)
+                .thenRun(() -> copy.findDamagedSource().ifPresent(file -> startDamageScan(shard, file)))
                 .thenCompose(_ -> shard.loop().submitBlocking(WorkClass.BACKGROUND, () -> {
                     copy.close();
                     return copy.getProgress();
                 }))
                 .thenCombine(step, (progress, _) -> progress);
+    }
+
+    /** Has storage read the tables and ranges of file, so that it reports the damage and the shard rebuilds them. */
+    private void startDamageScan(ShardContext shard, FileSummary file) {
+        if (!scanningLoops.add(shard.loop())) {
+            return;
+        }
+        var _ = LocalScan.readRanges(
+                        shard.convergence().getTransferSource().getContext(),
+                        file.tables().stream()
+                                .map(FileSummary.TableSummary::tableId)
+                                .toList(),
+                        BitSet.valueOf(file.rangeBits()),
+                        Purpose.REPAIR)
+                .whenComplete((_, _) -> scanningLoops.remove(shard.loop()));
     }
 
     private CompletableFuture<SnapshotDirectory> openDirectory(String path) {

@@ -1,11 +1,13 @@
 package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.RpcException;
+import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -74,6 +76,23 @@ class SnapshotCaptureTest {
         assertThat(copyAndRestore(capture)).containsExactly(1, 2);
         assertThat(saver.getMachine().getDisk().listFiles())
                 .noneMatch(file -> file.startsWith(SimulatedNode.DATA_DIRECTORY.resolve("snapshots")));
+    }
+
+    @Test
+    void rebuildsRangesOfCorruptBlockThatTheCopyFinds() {
+        Capture capture = scenario.simulation.await(driver.startCapture());
+        scenario.converge();
+        SimulatedDisk disk = saver.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.getFileName().toString().startsWith("data-"))
+                .forEach(file -> disk.flipBit(file, 0));
+
+        assertThatThrownBy(() -> driver.copyParts(capture)).hasMessageContaining("is damaged");
+        scenario.converge();
+
+        assertThat(scenario.countRebuiltRanges(saver)).isPositive();
+        assertThat(copyAndRestore(scenario.simulation.await(driver.startCapture())))
+                .containsExactly(1, 2);
     }
 
     @Test
