@@ -111,6 +111,11 @@ public interface Convergence {
      */
     List<SyncedReplica> selectReadQuorum(int keyspaceId, int range);
 
+    boolean passesImportCheck(int keyspaceId, int range, SyncedReplica.ImportCheck check);
+
+    /** Has the range pulled soon from source, if that is another replica, even if their totals are equal. */
+    void requestPull(int keyspaceId, int range, Endpoint source);
+
     TransferSource getTransferSource();
 
     /**

@@ -28,6 +28,7 @@ import dev.tutti.replication.convergence.round.RoundRunner.Pace;
 import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
+import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.Peer;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
@@ -287,7 +288,25 @@ public final class ConvergenceService implements Convergence {
         return replica == null || replica.getLinks().isEmpty()
                 ? List.of()
                 : SyncedReplica.selectReadQuorum(
-                        replica, new SyncedReplica(context.rpc().getLocalEndpoint(), sealer.getSeal()));
+                        replica,
+                        context.rpc().getLocalEndpoint(),
+                        context.cluster().getLocalNodeId(),
+                        sealer.getSeal());
+    }
+
+    @Override
+    public boolean passesImportCheck(int keyspaceId, int range, SyncedReplica.ImportCheck check) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && check.isPassedBy(replica);
+    }
+
+    @Override
+    public void requestPull(int keyspaceId, int range, Endpoint source) {
+        Link link = table.getLink(RangeReplica.createId(keyspaceId, range), source);
+        if (link != null) {
+            link.requirePull();
+            table.getChangedReplicas().add(link.replica);
+        }
     }
 
     @Override

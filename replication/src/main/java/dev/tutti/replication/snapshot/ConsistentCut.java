@@ -10,6 +10,8 @@ import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.SyncedReplica;
 import dev.tutti.replication.snapshot.CutProtocol.BeginRequest;
+import dev.tutti.replication.snapshot.CutProtocol.BeginResponse;
+import dev.tutti.replication.snapshot.CutProtocol.KeyspaceScope;
 import dev.tutti.replication.snapshot.CutProtocol.OpenRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
@@ -39,7 +41,7 @@ final class ConsistentCut {
     private final ClusterMetadata metadata;
     private final List<KeyspaceRanges> selection;
     private final List<Table> tables = new ArrayList<>();
-    private final Map<Endpoint, List<TransferScope>> scopesByParticipant = new LinkedHashMap<>();
+    private final Map<Endpoint, List<KeyspaceScope>> scopesByParticipant = new LinkedHashMap<>();
     private final TransferContext transfer;
     private final long cutId;
 
@@ -64,22 +66,29 @@ final class ConsistentCut {
     private void addScopes(KeyspaceRanges selected, List<Integer> tableIds) {
         int keyspaceId =
                 SnapshotPlanner.requireKeyspace(metadata, selected.keyspace()).id();
-        var stampsByParticipant = new LinkedHashMap<Endpoint, Map<Integer, Long>>();
+        var replicasByParticipant = new LinkedHashMap<Endpoint, Map<Integer, SyncedReplica>>();
         for (int range : BitSet.valueOf(selected.rangeBits()).stream().toArray()) {
             for (SyncedReplica replica : shard.convergence().selectReadQuorum(keyspaceId, range)) {
-                stampsByParticipant
+                replicasByParticipant
                         .computeIfAbsent(replica.endpoint(), _ -> new LinkedHashMap<>())
-                        .put(range, replica.syncedStamp());
+                        .put(range, replica);
             }
         }
-        stampsByParticipant.forEach((participant, stampsByRange) -> {
-            int[] ranges =
-                    stampsByRange.keySet().stream().mapToInt(Integer::intValue).toArray();
-            long[] minStamps =
-                    stampsByRange.values().stream().mapToLong(Long::longValue).toArray();
+        replicasByParticipant.forEach((participant, replicasByRange) -> {
+            int[] ranges = replicasByRange.keySet().stream()
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            long[] minStamps = replicasByRange.values().stream()
+                    .mapToLong(SyncedReplica::syncedStamp)
+                    .toArray();
             scopesByParticipant
                     .computeIfAbsent(participant, _ -> new ArrayList<>())
-                    .add(new TransferScope(Purpose.REPAIR, tableIds, ranges, minStamps, null, null));
+                    .add(new KeyspaceScope(
+                            keyspaceId,
+                            new TransferScope(Purpose.REPAIR, tableIds, ranges, minStamps, null, null),
+                            replicasByRange.values().stream()
+                                    .map(SyncedReplica::importCheck)
+                                    .toList()));
         });
     }
 
@@ -104,6 +113,10 @@ final class ConsistentCut {
                 new BeginRequest(cutId, Objects.requireNonNull(scopesByParticipant.get(participant)), timeoutNanos);
         return shard.rpc()
                 .call(participant, CutProtocol.BEGIN, request, timeoutNanos)
+                .thenApply(response -> {
+                    requestPulls(participant, request, response);
+                    return true;
+                })
                 .exceptionallyCompose(failure -> {
                     // A starting node does not serve the method either.
                     if (Futures.unwrap(failure) instanceof RpcException error
@@ -114,6 +127,15 @@ final class ConsistentCut {
                     }
                     return CompletableFuture.failedFuture(failure);
                 });
+    }
+
+    /** A pull renews the import token, so that a later cut need not copy all writes since a replica went down. */
+    private void requestPulls(Endpoint participant, BeginRequest request, BeginResponse response) {
+        for (int index = 0; index < request.scopes().size(); index++) {
+            int keyspaceId = request.scopes().get(index).keyspaceId();
+            BitSet.valueOf(response.loweredRangeBits().get(index)).stream()
+                    .forEach(range -> shard.convergence().requestPull(keyspaceId, range, participant));
+        }
     }
 
     /**
@@ -153,10 +175,10 @@ final class ConsistentCut {
     /** Fetches one scope at a time, because transfers of large values wait for each other's memory. */
     private CompletableFuture<SavedView> fetchScopes(SavedView view, ViewFileWriter writer) {
         CompletableFuture<SavedView> extended = CompletableFuture.completedFuture(view);
-        for (Map.Entry<Endpoint, List<TransferScope>> entry : scopesByParticipant.entrySet()) {
+        for (Map.Entry<Endpoint, List<KeyspaceScope>> entry : scopesByParticipant.entrySet()) {
             Endpoint participant = entry.getKey();
             for (int index = 0; index < entry.getValue().size(); index++) {
-                TransferScope scope = entry.getValue().get(index);
+                TransferScope scope = entry.getValue().get(index).scope();
                 var request = new OpenRequest(cutId, index);
                 extended = extended.thenCompose(previous -> sendRequest(participant, CutProtocol.OPEN, request)
                         .thenCompose(session ->

@@ -5,17 +5,22 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.convergence.SyncedReplica.ImportCheck;
 import dev.tutti.replication.replica.ResponseBarrier;
 import dev.tutti.replication.snapshot.CutProtocol.BeginRequest;
+import dev.tutti.replication.snapshot.CutProtocol.BeginResponse;
+import dev.tutti.replication.snapshot.CutProtocol.KeyspaceScope;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -52,14 +57,28 @@ public final class CutParticipant {
         shard.rpc().register(CutProtocol.CLOSE, (_, cutId) -> CompletableFuture.completedFuture(closeCut(cutId)));
     }
 
-    private boolean beginCut(BeginRequest request) {
+    private BeginResponse beginCut(BeginRequest request) {
         long cutId = request.cutId();
         if (!viewsByCutId.containsKey(cutId)) {
-            request.scopes().forEach(this::checkScope);
-            viewsByCutId.put(cutId, new FrozenView(request));
+            List<TransferScope> scopes =
+                    request.scopes().stream().map(this::chooseScope).toList();
+            scopes.forEach(this::checkScope);
+            viewsByCutId.put(cutId, new FrozenView(request, scopes));
             shard.loop().schedule(EXPIRY_NANOS, () -> closeCut(cutId));
         }
-        return true;
+        return Objects.requireNonNull(viewsByCutId.get(cutId)).createResponse();
+    }
+
+    private TransferScope chooseScope(KeyspaceScope requested) {
+        long[] minStamps = requested.scope().minStamps().clone();
+        for (int index = 0; index < minStamps.length; index++) {
+            ImportCheck check = requested.importChecks().get(index);
+            if (!shard.convergence()
+                    .passesImportCheck(requested.keyspaceId(), requested.scope().ranges()[index], check)) {
+                minStamps[index] = Math.min(minStamps[index], check.completeStamp());
+            }
+        }
+        return requested.scope().withMinStamps(minStamps);
     }
 
     private CompletableFuture<FrozenView> requireView(long cutId) {
@@ -101,6 +120,7 @@ public final class CutParticipant {
 
     private final class FrozenView {
         private final BeginRequest request;
+        private final List<TransferScope> scopes;
         private final CompletableFuture<List<PartitionScanner>> scanners;
         private final CompletableFuture<Void> validation;
 
@@ -110,10 +130,11 @@ public final class CutParticipant {
         private final Cancellable suspensionTimeout;
         private boolean hasTimedOut;
 
-        FrozenView(BeginRequest request) {
+        FrozenView(BeginRequest request, List<TransferScope> scopes) {
+            this.scopes = scopes;
             this.request = request;
             List<ScanRequest> scans =
-                    request.scopes().stream().map(TransferScope::toScanRequest).toList();
+                    scopes.stream().map(TransferScope::toScanRequest).toList();
             var ranges = new BitSet();
             scans.forEach(scan -> ranges.or(scan.ranges()));
             barrier.suspendRanges(request.cutId(), ranges);
@@ -122,7 +143,22 @@ public final class CutParticipant {
                             request.suspensionTimeoutNanos(),
                             () -> hasTimedOut = barrier.resumeRanges(request.cutId()));
             scanners = shard.storage().openFrozenScanners(scans);
-            validation = scanners.thenRun(() -> request.scopes().forEach(CutParticipant.this::checkScope));
+            validation = scanners.thenRun(() -> scopes.forEach(CutParticipant.this::checkScope));
+        }
+
+        BeginResponse createResponse() {
+            var loweredRangeBits = new ArrayList<byte[]>();
+            for (int scopeIndex = 0; scopeIndex < scopes.size(); scopeIndex++) {
+                TransferScope chosen = scopes.get(scopeIndex);
+                long[] requestedStamps =
+                        request.scopes().get(scopeIndex).scope().minStamps();
+                var ranges = new BitSet();
+                for (int index = 0; index < requestedStamps.length; index++) {
+                    ranges.set(chosen.ranges()[index], chosen.minStamps()[index] < requestedStamps[index]);
+                }
+                loweredRangeBits.add(ranges.toByteArray());
+            }
+            return new BeginResponse(loweredRangeBits);
         }
 
         CompletableFuture<Long> resumeResponses() {
@@ -135,7 +171,7 @@ public final class CutParticipant {
         }
 
         CompletableFuture<OpenedSession> openSession(int scopeIndex) {
-            TransferScope scope = request.scopes().get(scopeIndex);
+            TransferScope scope = scopes.get(scopeIndex);
             return sessionsByScopeIndex.computeIfAbsent(
                     scopeIndex,
                     _ -> scanners.thenCompose(opened ->

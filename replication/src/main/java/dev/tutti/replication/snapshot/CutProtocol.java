@@ -1,20 +1,26 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.core.runtime.RpcMethod;
+import dev.tutti.replication.convergence.SyncedReplica.ImportCheck;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.List;
 
 /** The messages of a {@link ConsistentCut} to its participants. Release b18cc03 serves none of them. */
 final class CutProtocol {
-    /** @param scopes one per keyspace */
-    record BeginRequest(long cutId, List<TransferScope> scopes, long suspensionTimeoutNanos) {}
+    /** @param importChecks per range of scope; where one fails, the participant lowers the range's minStamp */
+    record KeyspaceScope(int keyspaceId, TransferScope scope, List<ImportCheck> importChecks) {}
+
+    /** @param loweredRangeBits per scope, the ranges whose minStamp was lowered, as {@link java.util.BitSet#toByteArray} */
+    record BeginResponse(List<byte[]> loweredRangeBits) {}
+
+    record BeginRequest(long cutId, List<KeyspaceScope> scopes, long suspensionTimeoutNanos) {}
 
     record OpenRequest(long cutId, int scopeIndex) {}
 
     /** Freezes a view of the scopes, and suspends the responses in their ranges. */
-    static final RpcMethod<BeginRequest, Boolean> BEGIN =
-            new RpcMethod<>("cut.begin", BeginRequest.class, Boolean.class);
+    static final RpcMethod<BeginRequest, BeginResponse> BEGIN =
+            new RpcMethod<>("cut.begin", BeginRequest.class, BeginResponse.class);
 
     /** Ends the suspension of the cut with this id, and returns the participant's epoch. Fails if the view is invalid. */
     static final RpcMethod<Long, Long> RESUME = new RpcMethod<>("cut.resume", Long.class, Long.class);

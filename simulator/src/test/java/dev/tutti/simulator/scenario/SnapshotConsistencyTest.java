@@ -2,7 +2,10 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.core.simulation.SimulatedNetwork;
 import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -10,7 +13,9 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreTarget;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.Operation.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,6 +82,39 @@ class SnapshotConsistencyTest {
                 .losePower();
 
         assertThat(restoreValues(driver, scenario.simulation.await(capture))).containsExactly(1);
+    }
+
+    @Test
+    void savesImportedAtomThatSupersedesPartOfRecentWrite() {
+        var scenario = new Scenario(1, 3, 3);
+        SimulatedNode saver = scenario.getNode(0);
+        SimulatedNode writer = scenario.getNode(2);
+        SimulatedNetwork network = scenario.simulation.getNetwork();
+        PartitionKey key = scenario.createKey(0);
+        var driver = new SnapshotDriver(scenario, saver);
+        network.partition(List.of(saver.getAddress()), List.of(writer.getAddress()));
+        long laterTimestamp = scenario.getTimestamp() + TimeUnit.MINUTES.toMicros(5);
+        scenario.writeOnlyTo(
+                List.of(writer),
+                key,
+                Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), laterTimestamp, Atoms.NO_EXPIRY, 1));
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        var heldMessages = new ArrayList<Message>();
+        network.setDropFilter(message -> message.getRpcMethod().equals("cut.begin") && heldMessages.add(message));
+
+        CompletableFuture<Capture> capture = driver.startCapture();
+        scenario.simulation.runUntil(() -> !heldMessages.isEmpty());
+        assertThat(scenario.write(
+                        writer, ConsistencyLevel.QUORUM, key, scenario.createValue(0, 2), scenario.createValue(1, 3)))
+                .isEqualTo(Outcome.ACKNOWLEDGED);
+        network.setDropFilter(_ -> false);
+        heldMessages.forEach(network::deliver);
+        scenario.simulation.await(capture);
+        scenario.simulation.runFor(Duration.ofSeconds(5));
+        network.heal();
+        scenario.converge();
+
+        assertThat(restoreValues(driver, capture.join())).containsExactly(1, 3);
     }
 
     private void assertConsistentCapture(Scenario scenario) {
