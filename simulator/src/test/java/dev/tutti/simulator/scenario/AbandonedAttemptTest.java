@@ -78,6 +78,8 @@ class AbandonedAttemptTest {
         scenario.isolateNode(scenario.getNode(0));
         var response = delayedClient.execute(QUORUM, change);
         scenario.simulation.runFor(DELAY);
+        // The node publishes the first missed epoch alone, and the others together.
+        requireSuccess(promptClient, "CREATE ROLE writer");
         requireSuccess(promptClient, change);
         requireSuccess(promptClient, "ALTER TABLE music.pairs WITH comment = ''");
 
