@@ -17,6 +17,15 @@ other figures. Each commit ran its own client. No run gave an error or a wrong a
 The medians at saturation differ by 8.5%, but steal disturbed the last three runs. The undisturbed ones differ by 3 to 5%, which rests on one run of the new code.
 The p99 at 110,000 operations/s, measured without steal, is unchanged.
 
+The saturation runs were repeated for 6ca78a0e on another such machine, again without an error or a wrong answer:
+
+| Commit | Operations/s | Server CPU, µs | Steal |
+|---|---|---|---|
+| b18cc03 | 494,000; 549,000; 539,000 | 29.5; 28.1; 28.2 | 2.9%; 0.3%; 0.1% |
+| 6ca78a0e | 526,000; 521,000; 543,000 | 29.9; 29.9; 29.1 | 0.2%; 0.2%; 0.1% |
+
+The median throughput is 2.5% lower, which is within the spread of the runs. The median server CPU per operation is 6% higher.
+
 Outside that workload, an [export](bug-csv-value-changes.md) takes 1.5 times as long, and a [read with a TTL at ONE](bug-resumed-vm-before-first-message.md) and a [very large response](bug-torn-large-response.md) up to twice as long.
 A [write with a TTL](bug-resumed-vm-before-first-message.md) takes one more round trip. A snapshot [reads all of its files](bug-snapshot-damaged-base.md).
 

@@ -186,7 +186,9 @@ class MembershipTest {
         seed.machine.killProcess();
 
         Node joiner = cluster.addNode("rack2").start(List.of(seed.getAddress()), null);
-        cluster.runForSeconds(600);
+        cluster.runForSeconds(290);
+        assertThat(joiner.startup).as("startup of the joiner before 5 minutes").isNotDone();
+        cluster.runForSeconds(310);
 
         assertThat(joiner.startup).as("startup of the joiner").isDone();
         assertThat(cluster.waitForFailure(joiner.startup)).hasMessageContainingAll(seed.getAddress(), "--seeds");

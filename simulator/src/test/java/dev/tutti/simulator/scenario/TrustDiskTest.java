@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which rebuilds the operator's override ends. */
 class TrustDiskTest {
@@ -92,8 +92,8 @@ class TrustDiskTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void endsNoRebuildOfEmptyCopyWhilePeerHasOldRows(boolean isRestarted) {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void endsNoRebuildOfEmptyCopyWhilePeerHasOldRows(boolean isRestarted, boolean losesOnlyManifest) {
         var scenario = new Scenario(1, 2, 2);
         SimulatedNode damaged = scenario.getNode(0);
         SimulatedNode replaced = scenario.getNode(1);
@@ -109,7 +109,11 @@ class TrustDiskTest {
         replaced.getMachine().losePower();
         damagedFiles.forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
         scenario.restart(damaged);
-        replaceDisk(scenario, replaced);
+        if (losesOnlyManifest) {
+            corruptManifests(scenario, replaced);
+        } else {
+            replaceDisk(scenario, replaced);
+        }
         if (isRestarted) {
             scenario.cluster.getNodes().forEach(scenario::restart);
         }
@@ -121,6 +125,16 @@ class TrustDiskTest {
         scenario.converge();
 
         scenario.requireAllCopies(key, 2);
+    }
+
+    private static void corruptManifests(Scenario scenario, SimulatedNode node) {
+        var disk = node.getMachine().getDisk();
+        disk.listFiles().stream().filter(file -> file.endsWith("manifest")).forEach(file -> {
+            disk.flipBit(file, 0);
+            disk.flipBit(file, disk.readFile(file).length / 2);
+        });
+        node.start();
+        scenario.simulation.runUntil(node::isServing);
     }
 
     private static void replaceDisk(Scenario scenario, SimulatedNode node) {

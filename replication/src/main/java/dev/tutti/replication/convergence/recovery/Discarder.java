@@ -12,6 +12,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.StorageStatistics;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -68,6 +69,16 @@ public final class Discarder {
 
     public void start() {
         sourceVerifier.start();
+        recordLossIfStorageIsEmpty();
+    }
+
+    private void recordLossIfStorageIsEmpty() {
+        StorageStatistics statistics = context.storage().getStatistics();
+        if (statistics.fileCount() == 0
+                && statistics.memtableBytes() == 0
+                && !context.storage().hasUnreadableFiles()) {
+            table.getReplicas().forEach(RangeReplica::recordLossOfAllRows);
+        }
     }
 
     /** Durably starts a rebuild of the damaged ranges, and only then lets storage serve them again. */
@@ -79,6 +90,7 @@ public final class Discarder {
         table.startRebuild(
                 replica -> keyspaces.contains(replica.keyspace) && (damage.isStateLost() || ranges.get(replica.range)),
                 "the disk is damaged: " + damage.description());
+        recordLossIfStorageIsEmpty();
         if (damage.isStateLost()) {
             for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
                 keyspace.obsoleteRanges.set(0, context.transfer().rangeCount());

@@ -66,6 +66,7 @@ public final class RangeReplica {
 
     private String rebuildCause = "the disk has no data for the range";
     private int rebuildCount;
+    private boolean hasLostAllRows;
 
     /** In {@link ReplicaState#VOUCHED}: whether the proof of the disk counts at this moment. */
     private BooleanSupplier isProofValid = () -> false;
@@ -114,6 +115,7 @@ public final class RangeReplica {
     void startRebuild(String cause, long nowNanos) {
         rebuildCause = cause;
         rebuildCount++;
+        hasLostAllRows &= state == ReplicaState.REBUILD_DISCARDING;
         hasSafeSeal = false;
         mayHoldAtoms = true;
         suspicionNanos = nowNanos;
@@ -410,7 +412,12 @@ public final class RangeReplica {
 
     /** See {@link SourceFlags#HAS_OLD_ROWS}. Damage that loses the stored state makes every copy a new member. */
     public boolean hasOldRows() {
-        return state == ReplicaState.REBUILD_DISCARDING && (!isNewMember() || rebuildCount > 0);
+        return state == ReplicaState.REBUILD_DISCARDING && !hasLostAllRows && (!isNewMember() || rebuildCount > 0);
+    }
+
+    /** Makes {@link #hasOldRows} false for the rest of the running rebuild's discard step. */
+    public void recordLossOfAllRows() {
+        hasLostAllRows = state == ReplicaState.REBUILD_DISCARDING;
     }
 
     public long getDiscardBound() {
