@@ -17,4 +17,4 @@ A model-run test of the fix changed a property and restored it during a pause, w
 
 **What remains.** As for `TRUNCATE`, a delay in the network shows only on a connection with earlier timestamps from a correct clock. A later change within 1.9 s counts as concurrent.
 
-**Test.** `AbandonedAttemptTest`.
+**Test.** `AbandonedAttemptTest`. Its `refusesDelayedGrantOnNewConnection`, an expected failure, shows what remains.

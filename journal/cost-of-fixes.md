@@ -52,3 +52,7 @@ Each bug's file has its cost. These matter most:
 | A sector of the unflushed log is unreadable | [The node does not start](bug-read-error-deletes-files.md) |
 | A schema change outgrows the smallest heap | [It is refused](bug-schema-limit-smallest-heap.md) |
 | A role gets a new password | [Its connections end](bug-old-password-keeps-connections.md) |
+| A node refuses a `TRUNCATE` or `DROP` | [The Java driver tries no other node](bug-java-retry-of-truncate.md); a truncation just after another can be refused as its duplicate |
+| A node restarts that was too full to store a change | [It waits for a node that has the change](bug-full-node-forgets-truncate.md) |
+| A cluster of one or two nodes reboots, and has more seeds | [It waits for them](bug-old-epoch-with-sole-acceptor.md) |
+| A snapshot runs while a replica is silent or has long been down | [Its capture delays requests by up to 0.8 s per attempt, and can fail after 90 s](bug-snapshot-partition-gap.md) |

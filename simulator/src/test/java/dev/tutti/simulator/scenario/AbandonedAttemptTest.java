@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
@@ -10,6 +11,7 @@ import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -154,8 +156,26 @@ class AbandonedAttemptTest {
         }
     }
 
-    /** Returns the response to the first attempt of statement, which arrives after its retry and laterStatement. */
+    /** The open part of this bug that README.md lists. The test asserts the correct behavior. */
+    @Nested
+    class AbandonedAttemptKnownIssuesTest {
+        @Test
+        @ExpectedFailure("response to the delayed GRANT")
+        void refusesDelayedGrantOnNewConnection() {
+            CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+
+            CqlResponse response = deliverAfterRetry(client, GRANT, "REVOKE SELECT ON KEYSPACE music FROM reader");
+
+            assertThat(response.error()).as("response to the delayed GRANT").isNotNull();
+        }
+    }
+
     private CqlResponse deliverAfterRetry(String statement, String laterStatement) {
+        return deliverAfterRetry(delayedClient, statement, laterStatement);
+    }
+
+    /** Returns the response to the first attempt of statement, which arrives after its retry and laterStatement. */
+    private CqlResponse deliverAfterRetry(CqlClient client, String statement, String laterStatement) {
         long sendMicros = scenario.getTimestamp();
         scenario.simulation.runFor(DELAY);
         assertThat(scenario.simulation
@@ -163,7 +183,7 @@ class AbandonedAttemptTest {
                         .message())
                 .isEmpty();
         requireSuccess(promptClient, laterStatement);
-        return scenario.simulation.await(delayedClient.execute(QUORUM, statement, sendMicros));
+        return scenario.simulation.await(client.execute(QUORUM, statement, sendMicros));
     }
 
     private void assertWriteIsStored(String write, long timestampMicros) {
