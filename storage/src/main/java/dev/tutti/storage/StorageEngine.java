@@ -135,6 +135,9 @@ public interface StorageEngine {
     /** Flushes, then merges all files and purges what the retention policy allows. */
     CompletableFuture<Void> compact();
 
+    /** Runs {@link #compact} if a file that request selects is readable only while it stays open, because its footer is corrupt. */
+    CompletableFuture<Void> repairFooters(ScanRequest request);
+
     /** Sets what compaction calls, on the loop, for the current policy. Until then nothing is purged. */
     void setRetentionPolicySource(Supplier<RetentionPolicy> source);
 

@@ -37,7 +37,8 @@ public final class LocalScan {
                             return Futures.repeatWhile(
                                             context.loop(), () -> context.runBlocking(purpose, scan::readSlice))
                                     .whenComplete((_, _) -> scan.scanner.close());
-                        });
+                        })
+                .thenCompose(_ -> context.storage().repairFooters(request));
     }
 
     /** Returns whether rows may remain. */

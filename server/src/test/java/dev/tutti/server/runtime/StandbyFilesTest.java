@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +71,10 @@ class StandbyFilesTest {
     }
 
     private static byte[] readValue(Path file) throws IOException {
-        return Cbor.decode(Objects.requireNonNull(FORMAT.decode(Files.readAllBytes(file), file)), byte[].class);
+        byte[] stored = Files.readAllBytes(file);
+        assertThat(Arrays.copyOf(stored, stored.length / 2))
+                .isEqualTo(Arrays.copyOfRange(stored, stored.length / 2, stored.length));
+        return Cbor.decode(Objects.requireNonNull(FORMAT.decode(stored, file)), byte[].class);
     }
 
     private List<Long> collectSizes(Path directory) throws IOException {

@@ -7,6 +7,9 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.simulation.SimulatedDisk;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,6 +30,32 @@ class LoweredFactorTest {
 
         keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(1));
         assertThat(scenario.countRebuiltRanges(scenario.getNode(0))).isPositive();
+    }
+
+    @Test
+    void rewritesOpenFileWithCorruptTrailerBeforeItBecomesTheOnlyCopy() throws IOException {
+        var scenario = new Scenario(1, 3, 3);
+        PartitionKey key = scenario.createKey(0);
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.converge();
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            scenario.compact(node);
+            SimulatedDisk disk = node.getMachine().getDisk();
+            for (Path file : disk.listFiles()) {
+                if (file.toString().endsWith(".sst")) {
+                    int sizeBytes = node.getProcess().getFileSystem().readAllBytes(file).length;
+                    disk.flipBit(file, sizeBytes - 30);
+                }
+            }
+        }
+
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(1)));
+        scenario.converge();
+        scenario.cluster.getNodes().forEach(scenario::restart);
+        scenario.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
     private static void damageFirstBlocks(Scenario scenario, SimulatedNode node) {

@@ -4,6 +4,7 @@ import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.DamageReport;
 import dev.tutti.storage.Export;
@@ -366,6 +367,22 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public CompletableFuture<Void> compact() {
         return flush().thenCompose(_ -> planner.compactAll());
+    }
+
+    @Override
+    public CompletableFuture<Void> repairFooters(ScanRequest request) {
+        List<LiveFile> files =
+                catalog.pin(catalog.getView().files().select(new KeySelection(request, settings.rangeCount())));
+        return tasks.runNow(
+                        WorkClass.BACKGROUND,
+                        () -> files.stream().allMatch(source -> source.file().isFooterIntact()))
+                .whenComplete((_, _) -> catalog.unpin(files))
+                .thenCompose(areIntact -> areIntact
+                        ? CompletableFuture.<Void>completedFuture(null)
+                        : compact()
+                                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(new IOException(
+                                        "cannot rewrite a file with a corrupt footer: " + Futures.unwrap(failure),
+                                        failure))));
     }
 
     @Override

@@ -76,6 +76,17 @@ public final class SortedFile {
         }
     }
 
+    /** Reads the trailer, summary and root index again, which are otherwise read only by {@link #open}. Blocks. */
+    public boolean isFooterIntact() {
+        try {
+            // In format version 1, checksumSeed is the version1Id.
+            var _ = new SortedFile(store, id, sizeBytes, checksumSeed, handle);
+            return true;
+        } catch (IOException | MalformedDataException _) {
+            return false;
+        }
+    }
+
     private BlockIndex readIndex(long offset, int length, BlockIndex.KeyLoader keyLoader) throws IOException {
         return length < LargeIndexReader.MIN_BLOCK_BYTES
                 ? new BlockIndex(readMetadataBlock(offset, length))
