@@ -25,7 +25,7 @@ After `Unprepared`, the node's next execution of that id counts as sent with the
 A change may be a speculative execution if the same change is decided after its arrival, or is pending or under 2 s old and the table has had no write since.
 It is then refused if any write began after it was sent, not only 1.9 s after. The first condition alone left losses in 6 of 40 trials, and both in 0 of 40.
 A model-run test of the fix found two gaps. Java's query builder marks `TRUNCATE` as idempotent, and a first attempt that arrived after its retry's success deleted writes. A change now also counts as
-a duplicate if a recent one has a later client timestamp. And the retry after `Unprepared` can take another connection, so those attempts are now recorded per node (`UnpreparedAttempts`).
+a duplicate if a recent one has a later client timestamp. And the retry after `Unprepared` can take another connection, so those attempts are now recorded per node (`UnpreparedAttempts`). A model-run test of that change let another session take the record, and lost writes in 5 of 8 trials. Each connection therefore keeps its own too, which can cause one false refusal if the retry took another.
 After a broken connection, 0 of 12 trials then lost writes. With speculative executions and one node 0.85 s away, 3 of 12 still did, probably where the second execution was the delayed one.
 
 **Cost.** A Java 4 application must itself repeat such a statement, even if only its coordinator refuses it, as with a full disk. Python learns less from a slow refusal.

@@ -10,6 +10,6 @@
 
 **Cost.** One paced scan per shard at a time. If the scan and the rebuild outlast the command's second attempt, the command must be repeated.
 
-**Limit.** A trailer that is corrupted while the node runs is still reported only at its next start.
+**Open.** A trailer that is corrupted while the node runs is still reported only at its next start. No fix was tried; the shard could call the [repair of footers](bug-lowered-factor-keeps-corrupt-trailer.md). `repairsCorruptFooterThatTheCopyFinds`, an expected failure, shows it.
 
 **Test.** `SnapshotCaptureTest.rebuildsRangesOfCorruptBlockThatTheCopyFinds`.

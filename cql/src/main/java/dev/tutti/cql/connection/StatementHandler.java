@@ -51,6 +51,10 @@ final class StatementHandler {
     private final PreparedIds preparedIds;
     private final RetryGuard retryGuard;
 
+    /** Those of this connection, since another session's execution can take the node's record. */
+    private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
+
+
     StatementHandler(NodeCqlService service, EventLoop loop, Session session, DriverKind driver) {
         this.service = service;
         this.session = session;
@@ -107,6 +111,7 @@ final class StatementHandler {
         @Override
         public CqlException convertError(Request request, CqlException error) {
             if (error.getCode() == ErrorCode.UNPREPARED) {
+                handler.unpreparedAttempts.recordUnprepared(request, id);
                 handler.service.getUnpreparedAttempts().recordUnprepared(request, id);
             }
             CompiledStatement statement = handler.statements.findCached(id.key());
@@ -135,6 +140,7 @@ final class StatementHandler {
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
         if (statement.plan().getKind() == RequestKind.OTHER) {
+            unpreparedAttempts.restoreSendTime(request, id);
             service.getUnpreparedAttempts().restoreSendTime(request, id);
         }
         execute(request, statement.plan(), values);

@@ -1,6 +1,7 @@
 package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.change.SchemaChange;
@@ -25,6 +26,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
+import dev.tutti.core.testing.ExpectedFailure;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /** One replica saves all ranges to its own disk, and restores them under other table names. */
@@ -93,6 +96,25 @@ class SnapshotCaptureTest {
         assertThat(scenario.countRebuiltRanges(saver)).isPositive();
         assertThat(copyAndRestore(scenario.simulation.await(driver.startCapture())))
                 .containsExactly(1, 2);
+    }
+
+    /** The open bug of snapshots that README.md lists. The test asserts the correct behavior. */
+    @Nested
+    class SnapshotCaptureKnownIssuesTest {
+        @Test
+        @ExpectedFailure("repeated copy")
+        void repairsCorruptFooterThatTheCopyFinds() {
+            Capture capture = scenario.simulation.await(driver.startCapture());
+            scenario.converge();
+            SimulatedDisk disk = saver.getMachine().getDisk();
+            disk.listFiles().stream()
+                .filter(file -> file.getFileName().toString().startsWith("data-"))
+                .forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
+            assertThatThrownBy(() -> driver.copyParts(capture)).hasMessageContaining("is damaged");
+            scenario.converge();
+
+            assertThatCode(() -> driver.copyParts(scenario.simulation.await(driver.startCapture()))).as("repeated copy").doesNotThrowAnyException();
+        }
     }
 
     @Test
