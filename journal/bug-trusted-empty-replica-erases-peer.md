@@ -7,8 +7,8 @@
 **Cause.** The override made the empty copy whole. Its peer then discarded its rows and took the empty snapshot.
 
 **Fix.** A rebuilding replica reports whether it still has its old rows. The override skips a copy that has neither those nor a snapshot while a peer does, and `tutti status` says so.
-Between two copies with old rows, the operator chooses. A second model-run test showed that a shard that had lost its manifest counted as one; a shard whose storage is empty no longer does. That fact is not stored, so by the code a restart after the shard has rebuilt other ranges can leave the choice to the operator again.
+Between two copies with old rows, the operator chooses. A second model-run test showed that a shard that had lost its manifest counted as one; a shard whose storage is empty no longer does. A third lost the rows again by restarting that shard after it had rebuilt other ranges, so its empty copies are now stored as new members.
 
 **Cost.** None.
 
-**Test.** `TrustDiskTest.endsNoRebuildOfEmptyCopyWhilePeerHasOldRows`.
+**Tests.** `TrustDiskTest.endsNoRebuildOfEmptyCopyWhilePeerHasOldRows` and `endsNoRebuildOfEmptyCopyAfterRestartBesideRebuiltRanges`.

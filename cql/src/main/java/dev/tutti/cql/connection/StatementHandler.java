@@ -54,7 +54,6 @@ final class StatementHandler {
     /** Those of this connection, since another session's execution can take the node's record. */
     private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
 
-
     StatementHandler(NodeCqlService service, EventLoop loop, Session session, DriverKind driver) {
         this.service = service;
         this.session = session;

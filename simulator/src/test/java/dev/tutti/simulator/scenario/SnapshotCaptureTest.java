@@ -9,6 +9,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.core.testing.ExpectedFailure;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -26,7 +27,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
-import dev.tutti.core.testing.ExpectedFailure;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -108,12 +108,14 @@ class SnapshotCaptureTest {
             scenario.converge();
             SimulatedDisk disk = saver.getMachine().getDisk();
             disk.listFiles().stream()
-                .filter(file -> file.getFileName().toString().startsWith("data-"))
-                .forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
+                    .filter(file -> file.getFileName().toString().startsWith("data-"))
+                    .forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
             assertThatThrownBy(() -> driver.copyParts(capture)).hasMessageContaining("is damaged");
             scenario.converge();
 
-            assertThatCode(() -> driver.copyParts(scenario.simulation.await(driver.startCapture()))).as("repeated copy").doesNotThrowAnyException();
+            assertThatCode(() -> driver.copyParts(scenario.simulation.await(driver.startCapture())))
+                    .as("repeated copy")
+                    .doesNotThrowAnyException();
         }
     }
 

@@ -8,10 +8,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import dev.tutti.core.testing.ExpectedFailure;
-import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,37 +128,35 @@ class TrustDiskTest {
         scenario.requireAllCopies(key, 2);
     }
 
-    /** An open case of the loss by trust-disk that README.md lists. The test asserts the correct behavior. */
-    @Nested
-    class TrustDiskKnownIssuesTest {
-        @Test
-        @ExpectedFailure("acknowledged write missing")
-        void endsNoRebuildOfEmptyCopyAfterRestartBesideRebuiltRanges() {
-            var scenario = new Scenario(1, 3, 2);
-            SimulatedNode damaged = scenario.getNode(0);
-            SimulatedNode emptied = scenario.getNode(1);
-            List<PartitionKey> keys = IntStream.range(0, 32).mapToObj(scenario::createKey).toList();
-            keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
-            scenario.flush(damaged);
-            var disk = damaged.getMachine().getDisk();
-            var damagedFiles = disk.listFiles().stream().filter(file -> file.toString().endsWith(".sst")).toList();
-            keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 2)));
-            scenario.converge();
-            emptied.getMachine().losePower();
-            damagedFiles.forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
-            scenario.restart(damaged);
-            corruptManifests(scenario, emptied);
-            scenario.simulation.runFor(SETTLE_TIME);
-            scenario.restart(emptied);
-            scenario.simulation.runFor(SETTLE_TIME);
+    @Test
+    void endsNoRebuildOfEmptyCopyAfterRestartBesideRebuiltRanges() {
+        var scenario = new Scenario(1, 3, 2);
+        SimulatedNode damaged = scenario.getNode(0);
+        SimulatedNode emptied = scenario.getNode(1);
+        List<PartitionKey> keys =
+                IntStream.range(0, 32).mapToObj(scenario::createKey).toList();
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 1)));
+        scenario.flush(damaged);
+        var disk = damaged.getMachine().getDisk();
+        var damagedFiles = disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .toList();
+        keys.forEach(key -> scenario.writeToAll(key, scenario.createValue(0, 2)));
+        scenario.converge();
+        emptied.getMachine().losePower();
+        damagedFiles.forEach(file -> disk.flipBit(file, disk.readFile(file).length - 1));
+        scenario.restart(damaged);
+        corruptManifests(scenario, emptied);
+        scenario.simulation.runFor(SETTLE_TIME);
+        scenario.restart(emptied);
+        scenario.simulation.runFor(SETTLE_TIME);
 
-            trustDisk(scenario, emptied);
-            scenario.simulation.runFor(SETTLE_TIME);
-            trustDisk(scenario, damaged);
-            scenario.converge();
+        trustDisk(scenario, emptied);
+        scenario.simulation.runFor(SETTLE_TIME);
+        trustDisk(scenario, damaged);
+        scenario.converge();
 
-            keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(2));
-        }
+        keys.forEach(key -> assertThat(scenario.readAtAll(key)).containsExactly(2));
     }
 
     private static void corruptManifests(Scenario scenario, SimulatedNode node) {

@@ -418,6 +418,10 @@ public final class RangeReplica {
     /** Makes {@link #hasOldRows} false for the rest of the running rebuild's discard step. */
     public void recordLossOfAllRows() {
         hasLostAllRows = state == ReplicaState.REBUILD_DISCARDING;
+        if (hasLostAllRows) {
+            // Like a replacement, it has nothing to discard. This column outlasts a restart.
+            columns.set(IS_NEW_MEMBER, row, 1);
+        }
     }
 
     public long getDiscardBound() {
