@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxProtocolVersion the newest version that this node offers; a lower one keeps the cluster from switching
  * @param trustsTimedDiskProofs whether a peer's recent log position, or a minute's wait for absent acceptors, proves a
  *     restarted disk. A rebooted node then serves and votes while another replica is down. Off by default, because an
- *     old disk image passes these proofs; turn it on only where none is ever restored. See journal/bug-unnoticed-old-disk.md
+ *     old disk image passes these proofs; turn it on only where none is ever restored. See journal/bugs/disk-proofs/unnoticed-old-disk.md
  */
 public record ClusterSettings(
         String clusterName,

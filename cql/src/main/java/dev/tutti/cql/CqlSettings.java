@@ -12,10 +12,10 @@ package dev.tutti.cql;
  * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that void writes succeed once quorums know
  *     them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges writes
  *     below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
- *     journal/bug-cut-off-node-old-schema.md
+ *     journal/bugs/schema/cut-off-node-old-schema.md
  * @param allowPartialWritesInLargeResults skips the check of a response that needs several reads of one partition, so
  *     that it takes half the time and never fails under writes. Off, because the response can then show part of a write.
- *     Turn it on if every write changes one row; see journal/bug-torn-large-response.md
+ *     Turn it on if every write changes one row; see journal/bugs/cql/torn-large-response.md
  */
 public record CqlSettings(
         int clientPort,

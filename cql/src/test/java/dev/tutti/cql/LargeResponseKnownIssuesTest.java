@@ -8,7 +8,7 @@ import dev.tutti.core.testing.ExpectedFailure;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-exact-clustering-reports-change.md. */
+/** See journal/bugs/cql/exact-clustering-reports-change.md. */
 class LargeResponseKnownIssuesTest {
     private final TestNode node = new TestNode(CqlSettings.DEFAULTS);
 

@@ -32,7 +32,7 @@ import java.util.stream.IntStream;
 
 /**
  * Measures the time and allocation from request bytes to response bytes, with a data service that answers at once from
- * a stored result. See journal/cql-execution.md for the command.
+ * a stored result. See journal/design/cql-execution.md for the command.
  */
 final class RequestPathBenchmark implements DataService, ClientChannel {
     private static final int ROUND_COUNT = 7;

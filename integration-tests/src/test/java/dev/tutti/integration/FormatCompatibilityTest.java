@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Holds this release to the data directories and snapshots that earlier commits wrote. Never regenerate one: a new
- * format gets a new fixture. See docs/formats.md.
+ * format gets a new fixture. See docs/internals/formats.md.
  */
 class FormatCompatibilityTest {
     private static final Path FIXTURES = Path.of("src/test/fixtures");

@@ -20,7 +20,7 @@ record NodeLauncher(ClusterLayout layout, boolean isDetached) {
     private static final String JAVA_OPTIONS_VARIABLE = "TUTTI_JAVA_OPTIONS";
     /**
      * With less than a processor per node, the optimizing compiler, ZGC's threads and its page faults on a growing heap
-     * would compete with requests. See journal/launcher.md.
+     * would compete with requests. See journal/design/launcher.md.
      */
     private static final String OVERSUBSCRIBED_OPTIONS = "-XX:TieredStopAtLevel=1 -XX:-UseZGC -XX:+UseSerialGC -Xmn32m";
 

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
 
 /**
  * Keeps the load generator's own JVM out of the latencies that it measures. Otherwise the first failure discards its
- * compiled code, and its compiler and collector delay the threads that send; see journal/outage-latency.md.
+ * compiled code, and its compiler and collector delay the threads that send; see journal/measurements/outage-latency.md.
  */
 public final class BenchTuning {
     private static final Pattern DRIVER_REQUEST_PATH = Pattern.compile(

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  *   <li>The marker has an epoch for which an earlier process refused statements, and the node has not fetched it again.
  *   <li>The first peer that this process reached has a later epoch, which a full disk may have made the node forget.
  *   <li>The lease has expired, as after a pause. The node then first fetches from a majority of the acceptors. If they
- *       stay unreachable it carries on, and replicas fence its requests; see journal/stale-metadata.md.
+ *       stay unreachable it carries on, and replicas fence its requests; see journal/design/stale-metadata.md.
  * </ul>
  *
  * Confined to the control loop, but for {@link #isValid} and {@link #getRefusedEpoch}.

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The heap that a node's work in progress may hold, divided into {@link MemoryPool}s. A third of a pool with small
  * reservations is split among the loops, so that small requests take no lock and large ones cannot starve them. The rest
- * is shared. See journal/memory-budget.md. Thread-safe.
+ * is shared. See journal/design/memory-budget.md. Thread-safe.
  */
 public final class MemoryBudget {
     private static final int LOCAL_DIVISOR = 3;

@@ -13,7 +13,7 @@ import java.util.function.BiConsumer;
 /**
  * Makes the Node.js driver leave each draining node, and reconnect afterwards. The driver closes the pool of a host in
  * another data center, but opens it again only if DOWN arrived meanwhile, no UP did, and any status event follows the
- * restored data center. See journal/bug-nodejs-empty-pool.md. Confined to the control connection's loop.
+ * restored data center. See journal/bugs/drivers/nodejs-empty-pool.md. Confined to the control connection's loop.
  */
 final class NodeJsHostTracker {
     /** The time for the driver to apply the rows of the node tables. A blocked application takes longer, and handles

@@ -99,7 +99,7 @@ final class StatementHandler {
         request.plan(new PreparedExecution(this, id, options));
     }
 
-    /** Under the launcher's flags, creating a lambda that captures values is a native call; see journal/cpu-per-operation.md. */
+    /** Under the launcher's flags, creating a lambda that captures values is a native call; see journal/measurements/cpu-per-operation.md. */
     private record PreparedExecution(StatementHandler handler, StatementId id, QueryOptions options)
             implements Planner {
         @Override

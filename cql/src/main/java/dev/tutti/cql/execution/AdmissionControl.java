@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Decides whether a shard takes another request. A burst or a stall may queue up to maxInFlightCount requests. Once
  * that limit is reached, or requests have been slow for a second, the shard is overloaded: a longer queue would add
- * latency and no goodput, so it keeps a short one until refusals stop. See journal/overload.md. Not thread-safe.
+ * latency and no goodput, so it keeps a short one until refusals stop. See journal/design/overload.md. Not thread-safe.
  */
 final class AdmissionControl {
     /** The stock Java driver's limit for a connection, so that a single session is never refused. */

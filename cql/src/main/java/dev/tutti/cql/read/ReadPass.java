@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that one response joins within one partition. Each shows its own moment, so together they show every write
- * whole only if all but one would have returned the same at that one's moment; see journal/bug-torn-large-response.md.
+ * whole only if all but one would have returned the same at that one's moment; see journal/bugs/cql/torn-large-response.md.
  * Not thread-safe.
  */
 final class ReadPass {

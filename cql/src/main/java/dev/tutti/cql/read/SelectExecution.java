@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Produces one response of a SELECT. Reads of several partitions overlap, and their results are consumed in key order.
- * A response takes its rows of a partition from one result, which shows each write whole; see journal/whole-pages.md.
+ * A response takes its rows of a partition from one result, which shows each write whole; see journal/design/whole-pages.md.
  * What can neither fit one read nor be paged continues from a result's boundary, and is then checked as a {@link
  * ReadPass}. Confined to the shard's loop.
  */

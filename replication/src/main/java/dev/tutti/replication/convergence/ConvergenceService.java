@@ -50,7 +50,7 @@ import java.util.stream.Stream;
 
 /**
  * Wires one shard's anti-entropy together and drives it. Each tick seals, persists and starts the rounds that are due;
- * each finished round or transfer starts whatever waited for it. See docs/convergence.md.
+ * each finished round or transfer starts whatever waited for it. See docs/internals/anti-entropy.md.
  */
 public final class ConvergenceService implements Convergence {
     private final ConvergenceContext context;

@@ -49,7 +49,7 @@ public final class HintService {
     private final Replica replica;
     private final long maxStoredBytes;
 
-    /** After an outage this long, the replica has sealed the oldest hints out; see journal/hints.md. */
+    /** After an outage this long, the replica has sealed the oldest hints out; see journal/design/hints.md. */
     private final long maxOutageNanos;
 
     private final Map<Endpoint, Delivery> deliveries = new HashMap<>();

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The last writes that a replica admitted. They show that it has applied a write whose atoms were overwritten since,
- * which spares reads of a hot partition a repair; see journal/read-repair.md. Confined to the shard's event loop.
+ * which spares reads of a hot partition a repair; see journal/design/read-repair.md. Confined to the shard's event loop.
  */
 final class RecentWrites {
     /** A power of two. It must outlast the queues of an overloaded node, or repairs would add to the overload. */

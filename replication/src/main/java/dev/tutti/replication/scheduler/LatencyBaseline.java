@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Follows the p99 that live requests have without background work, and derives from it which requests are slow. A fixed
  * threshold would hold background work at its floor whenever something else is the cause
- * (journal/background-scheduler.md). Not thread-safe.
+ * (journal/design/background-scheduler.md). Not thread-safe.
  */
 final class LatencyBaseline {
     private static final double QUANTILE = 0.99;

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Shares background time among job kinds by weight. Taking turns would not: a page of a transfer needs three short
- * slices, and each would wait for a long one of a compaction (journal/anti-entropy.md). Not thread-safe.
+ * slices, and each would wait for a long one of a compaction (journal/design/anti-entropy.md). Not thread-safe.
  */
 final class SliceQueue {
     /** How much of its unused time a kind keeps, so that it loses none while it waits for the network. */

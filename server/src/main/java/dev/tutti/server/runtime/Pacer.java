@@ -3,7 +3,7 @@ package dev.tutti.server.runtime;
 /**
  * Decides how long a thread that is neither idle nor full pauses between iterations, so that each has a batch. The pause
  * is a share of the thread's own work: requests that arrive alone are answered at once, and a client with few requests
- * in flight loses at most that share. See journal/shard-threads.md. Confined to the thread.
+ * in flight loses at most that share. See journal/design/shard-threads.md. Confined to the thread.
  */
 final class Pacer {
     /** An iteration of this length has a full batch already. */

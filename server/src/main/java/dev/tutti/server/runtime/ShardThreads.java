@@ -8,7 +8,7 @@ import java.util.function.BiFunction;
 /**
  * Runs the shards' loops on as few threads as the load needs: with n active threads, shard s runs on thread s % n. A
  * system call or a wakeup costs several times as much as a request's own work, and loops on one thread share them. See
- * journal/shard-threads.md. Thread-safe.
+ * journal/design/shard-threads.md. Thread-safe.
  */
 public final class ShardThreads {
     private final List<LoopThread> threads = new ArrayList<>();

@@ -7,7 +7,7 @@ import java.lang.management.MemoryUsage;
 import java.util.Objects;
 
 /**
- * Adapts ZGC's heap to the node; see journal/heap.md. Left alone, ZGC grows toward its maximum, so that the loops keep
+ * Adapts ZGC's heap to the node; see journal/design/heap.md. Left alone, ZGC grows toward its maximum, so that the loops keep
  * faulting in fresh pages, and it starts to collect only when the heap is nearly full. Not thread-safe.
  */
 public final class HeapTuner {

@@ -5,7 +5,7 @@ import java.util.BitSet;
 
 /**
  * Keeps threads off the processors that the shards' loops need. Left alone, Linux runs a thread that a loop wakes on
- * the loop's own processor, and the loop then waits or migrates and loses its caches; see journal/affinity.md.
+ * the loop's own processor, and the loop then waits or migrates and loses its caches; see journal/design/affinity.md.
  * Thread-safe.
  */
 public final class ProcessorAffinity {

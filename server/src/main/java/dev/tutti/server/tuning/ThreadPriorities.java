@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Tells Linux which threads a request waits for. Those get a short time slice, with which they preempt others on
  * wakeup (Linux 6.12 and later). The rest run at a higher nice value; see
- * journal/outage-latency.md. Does nothing on other systems. Thread-safe.
+ * journal/measurements/outage-latency.md. Does nothing on other systems. Thread-safe.
  */
 public final class ThreadPriorities {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPriorities.class);

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Initializes the classes of the request path, and resolves their references to other classes, before it is compiled.
  * Compiled code is discarded when it reaches a reference that was never used, and those that handle failures would
- * first be used when a rack is lost. See journal/outage-latency.md.
+ * first be used when a rack is lost. See journal/measurements/outage-latency.md.
  */
 public final class ClassPreloader {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClassPreloader.class);

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Has the JIT compiler compile the request path before clients arrive, by running a {@link SyntheticLoad} on a {@link
  * ScratchCluster}. Meanwhile one of its nodes fails and returns, and another joins, so that the real events neither
  * link nor interpret that code on the loop.
- * See journal/warm-up.md.
+ * See journal/design/warm-up.md.
  */
 public final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);

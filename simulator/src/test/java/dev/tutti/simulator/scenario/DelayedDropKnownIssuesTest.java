@@ -10,7 +10,7 @@ import dev.tutti.simulator.statement.FrontEnds;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
-/** See journal/bug-late-truncate.md. The test asserts the correct behavior. */
+/** See journal/bugs/schema/late-truncate.md. The test asserts the correct behavior. */
 class DelayedDropKnownIssuesTest {
     private final Scenario scenario = new Scenario(1, 3, 3);
     private final FrontEnds frontEnds = new FrontEnds(scenario.cluster);

@@ -212,7 +212,7 @@ class SharedClockFaultTest {
         }
     }
 
-    /** Shows a limit; see journal/bug-undetectable-clock-errors.md. */
+    /** Shows a limit; see journal/bugs/clocks/undetectable-clock-errors.md. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void timestampFromFastClocksOutranksLaterWritesUntilItsTime(boolean isClientClock) {

@@ -3,7 +3,7 @@ package dev.tutti.storage.log;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides when the next sync may start. Two terms add to the least interval; see journal/node-log.md.
+ * Decides when the next sync may start. Two terms add to the least interval; see journal/design/node-log.md.
  *
  * <ul>
  *   <li>A steady stream of small writes would fill mostly padding, so the interval grows while waiting brings more.

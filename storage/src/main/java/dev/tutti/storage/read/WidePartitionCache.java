@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A partition earns <i>credit</i> with each read and loses some with each write, in proportion to what caching it
  * saves and costs. It is loaded once its credit pays for that, so loads cost at most a small multiple of the reads
- * before them, and it is dropped when the credit is used up. See journal/varied-workloads.md.
+ * before them, and it is dropped when the credit is used up. See journal/measurements/varied-workloads.md.
  */
 final class WidePartitionCache {
     /** What the seeks of a read cost. The unit is the cost of merging a short write into a cached partition. */

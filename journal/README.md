@@ -1,0 +1,375 @@
+# Journal
+
+`design/` has one entry per design decision, with the options and their numbers. `measurements/` has benchmark runs,
+`reviews/` has the findings of reviews and tests, and `bugs/` has the cause and fix of each bug, by area.
+
+`.ci/check_docs.py index` generates this file from each entry's title.
+
+## design
+
+- [Keeping other threads off the loops' processors](design/affinity.md)
+- [Anti-entropy rounds and transfers](design/anti-entropy.md)
+- [A fixed or a steered throttle](design/background-scheduler.md)
+- [Sorted runs of bounded files](design/bounded-files.md)
+- [Clock faults that all nodes share](design/cluster-clock.md)
+- [Reads from data larger than memory](design/cold-reads.md)
+- [Compaction strategy](design/compaction.md)
+- [From a CQL request to row lists and back](design/cql-execution.md)
+- [Replication options, roles and values that differed from Cassandra](design/cql-semantics.md)
+- [Importing CSV from cqlsh, DSBulk and spreadsheets](design/csv-dialects.md)
+- [Reads among deleted rows](design/deleted-rows.md)
+- [Draining without client errors](design/draining.md)
+- [The event loop and the transport](design/event-loop.md)
+- [Filtering](design/filtering.md)
+- [Failure detection](design/gossip.md)
+- [The collector, the heap and the number of shards](design/heap.md)
+- [Catch-up by hints or by rounds](design/hints.md)
+- [Imports with original timestamps](design/imports.md)
+- [A row need not fit in memory](design/large-rows.md)
+- [Large writes and bulk loads](design/large-writes.md)
+- [The launcher and local clusters](design/launcher.md)
+- [The load generator and its checkers](design/load-generator.md)
+- [The memory budget](design/memory-budget.md)
+- [A merge's memory must not grow with its inputs](design/merge-memory.md)
+- [The metadata log](design/metadata-log.md)
+- [Starting at a new address](design/new-addresses.md)
+- [One log per node](design/node-log.md)
+- [Shedding load](design/overload.md)
+- [Placement](design/placement.md)
+- [Prepared statements after a schema change](design/prepared-statement-ids.md)
+- [Reads of partitions that are being written](design/read-repair.md)
+- [Options rejected before the first line of code](design/rejected-options.md)
+- [The state of a replica](design/replica-state.md)
+- [The coordinator](design/request-path.md)
+- [Changing the shard count](design/resharding.md)
+- [Confirming a restarted disk](design/restarted-disks.md)
+- [One canonical row format, with tombstones as rows](design/row-format.md)
+- [Scans](design/scans.md)
+- [Securing the server](design/server-security.md)
+- [Shards on few threads](design/shard-threads.md)
+- [A paused, silent or slow replica](design/slow-replicas.md)
+- [Snapshots and restore](design/snapshots.md)
+- [Statements planned by stale metadata](design/stale-metadata.md)
+- [A status that says whether clients are served](design/status.md)
+- [The storage engine's memory structures](design/storage-engine.md)
+- [Upgrades without a stop](design/upgrades.md)
+- [Frozen user-defined types](design/user-defined-types.md)
+- [Verifying copies under load](design/verify.md)
+- [Warming up a restarted node](design/warm-up.md)
+- [A page shows each write whole](design/whole-pages.md)
+
+## measurements
+
+- [The baseline](measurements/baseline.md)
+- [Cassandra as the reference](measurements/cassandra-reference.md)
+- [Runs of catch-up, repair and fills](measurements/catch-up-runs.md)
+- [What the fixes since b18cc03 cost](measurements/cost-of-fixes.md)
+- [CPU per operation after the robustness work](measurements/cpu-per-operation.md)
+- [Final measurements](measurements/final-measurements.md)
+- [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
+- [Latency through a rack outage](measurements/outage-latency.md)
+- [Every statement kind beside Cassandra](measurements/statement-kinds.md)
+- [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
+
+## reviews
+
+- [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
+- [The independent fault check](reviews/independent-check.md)
+- [What the tests on real processes found](reviews/integration-tests.md)
+- [Independent review](reviews/review.md)
+- [The simulator and what it found](reviews/simulator-findings.md)
+- [Tests that excused a fault](reviews/test-exceptions.md)
+- [Errors that earlier runs left unexplained](reviews/unexplained-errors.md)
+- [Using Tutti as a newcomer](reviews/user-review.md)
+
+## bugs/clocks
+
+- [A cut-off node refused batches that had a timestamp](bugs/clocks/batch-timestamp-refused.md)
+- [A jump between two clock readings sealed the future](bugs/clocks/clock-jump-between-readings.md)
+- [A cut-off node with a drifting clock outranked later writes and expired live rows](bugs/clocks/cut-off-drifting-clock.md)
+- [A node that had been cut off did not follow the cluster clock](bugs/clocks/cut-off-node-behind-cluster-clock.md)
+- [A node that was cut off and then paused erased rows with TTL writes](bugs/clocks/cut-off-state-survives-pause.md)
+- [A cut link and one wrong clock stopped all three coordinators](bugs/clocks/expired-sample-stops-all-coordinators.md)
+- [One fast clock made all nodes refuse writes, and purged live rows](bugs/clocks/fast-clock-drags-cluster-clock.md)
+- [The first seed's wrong clock became the cluster's time](bugs/clocks/founder-clock-ahead.md)
+- [A node that was paused with its clocks coordinated by the old time and schema](bugs/clocks/frozen-vm-coordinates.md)
+- [An isolated node stored its drifted time as now()](bugs/clocks/isolated-node-stores-drifted-now.md)
+- [The wall clock decided whether a restored disk could have lost a keyspace](bugs/clocks/lost-keyspace-wall-clock.md)
+- [A column that was dropped and added while all clocks were ahead lost later writes](bugs/clocks/readded-column-clocks-ahead.md)
+- [A restarted peer did not reveal a pause](bugs/clocks/restarted-peer-hides-pause.md)
+- [A resumed node evaluates now() by its old time](bugs/clocks/resumed-node-uses-old-now.md)
+- [A resumed machine answered by its old time until a peer's first gossip](bugs/clocks/resumed-vm-before-first-message.md)
+- [A second pause hid the one during which a TRUNCATE had arrived](bugs/clocks/second-stall-hides-first.md)
+- [After all clocks were slewed ahead and corrected, short grace periods refused writes for minutes](bugs/clocks/shared-drift-refuses-writes.md)
+- [Slow round trips confirmed no clock](bugs/clocks/slow-round-trips-confirm-no-clock.md)
+- [Old measurements confirmed a drifting clock](bugs/clocks/stale-clock-samples.md)
+- [A statement acted on a clock reading that no peer confirmed](bugs/clocks/statement-uses-unconfirmed-time.md)
+- [A table that was created while all clocks were ahead purged nothing](bugs/clocks/table-created-clocks-ahead.md)
+- [One node that missed import_mode ended the import on all replicas](bugs/clocks/timestamp-floor-spreads.md)
+- [A timestamp from a fast client, or from clocks that are all fast, outranks later writes](bugs/clocks/undetectable-clock-errors.md)
+
+## bugs/cql
+
+- [Earlier deletes failed a large count](bugs/cql/earlier-deletes-fail-large-count.md)
+- [A row with one element grew with every update](bugs/cql/exact-clustering-growth.md)
+- [Updates of other columns fail a large response that selects an inexact key](bugs/cql/exact-clustering-reports-change.md)
+- [Writes at the head of a partition failed large limits and filtered pages](bugs/cql/head-writes-fail-large-response.md)
+- [A SELECT of 296 characters blocked a shard for half an hour](bugs/cql/nested-type-hints.md)
+- [A column change between two pages put values under the wrong names](bugs/cql/paging-wrong-columns.md)
+- [Reads of a small column failed while the row's large set was being replaced](bugs/cql/read-failure-large-set.md)
+- [A live row was missing from count(*), DISTINCT and narrow SELECTs](bugs/cql/row-missing-exact-clustering.md)
+- [`requests.timeout` applied per attempt](bugs/cql/timeout-per-attempt.md)
+- [minTimeuuid and maxTimeuuid wrapped around](bugs/cql/timeuuid-bound-wraps.md)
+- [One large response showed part of a write](bugs/cql/torn-large-response.md)
+- [The cells of a tuple key hid rows from b18cc03 during an upgrade](bugs/cql/tuple-cells-during-upgrade.md)
+- [A pause during a round made a replica skip writes for good](bugs/cql/unanswerable-total-matches-zero.md)
+- [Four results differed from Cassandra's without being documented](bugs/cql/undocumented-cql-differences.md)
+- [A duration of zero was exported as nothing](bugs/cql/zero-duration.md)
+
+## bugs/disk-faults
+
+- [Compaction dropped blocks that were readable again](bugs/disk-faults/compaction-drops-readable-block.md)
+- [A damaged block made other keyspaces unavailable](bugs/disk-faults/damage-of-other-keyspace.md)
+- [A damaged file kept a full disk from dropping expired rows](bugs/disk-faults/damaged-file-blocks-purge.md)
+- [Deletes and `DROP` failed on a disk that another program had filled](bugs/disk-faults/filled-disk-memtables.md)
+- [Full disks never freed expired rows once a replica had missed a write](bugs/disk-faults/full-disk-expired-rows.md)
+- [A full replica never received the deletes that it had missed](bugs/disk-faults/full-disk-missed-deletes.md)
+- [Full disks gave WriteFailure instead of Overloaded every second](bugs/disk-faults/full-disk-unknown-outcome.md)
+- [A full node forgot a `TRUNCATE` beside an old disk](bugs/disk-faults/full-node-forgets-truncate.md)
+- [A full node could not confirm its disk after a reboot](bugs/disk-faults/full-rebooted-node.md)
+- [`trust-disk` left intact blocks hidden](bugs/disk-faults/intact-block-stays-hidden.md)
+- [Deleting a large partition freed nothing on a full disk](bugs/disk-faults/large-partition-full-disk.md)
+- [A lowered factor kept a file with a corrupt trailer](bugs/disk-faults/lowered-factor-keeps-corrupt-trailer.md)
+- [Lowering the factor to 1 kept a corrupt copy](bugs/disk-faults/lowered-factor-keeps-damaged-copy.md)
+- [Quarantined files left no space for the rebuild](bugs/disk-faults/quarantine-blocks-rebuild.md)
+- [Read errors during a start destroyed intact data](bugs/disk-faults/read-error-deletes-files.md)
+- [One unreadable sector made an only copy drop intact blocks](bugs/disk-faults/read-error-hides-intact-rows.md)
+- [After a long stall of the log, rounds skipped a write for good](bugs/disk-faults/stalled-log-skips-write.md)
+- [Schema changes on full disks used up the standby files](bugs/disk-faults/standby-files-run-out.md)
+- [One unreadable sector prevented the start, without naming a file](bugs/disk-faults/unreadable-sector.md)
+
+## bugs/disk-proofs
+
+- [A copy of a node and its original formed two quorums](bugs/disk-proofs/copy-and-original-form-two-quorums.md)
+- [A copy of an acceptor voted beside its original](bugs/disk-proofs/copy-votes-beside-original.md)
+- [An image from during a fill completed an obsolete read quorum](bugs/disk-proofs/filling-image-answers-reads.md)
+- [An image from before a node's admission started as a ready, empty replica](bugs/disk-proofs/image-from-before-admission.md)
+- [A log that was missing before the first flush was not reported](bugs/disk-proofs/missing-log-unreported.md)
+- [No peer could vouch for a disk at a new address](bugs/disk-proofs/new-address-loses-voucher.md)
+- [Purged deletes returned from an old disk whose peers had been exchanged](bugs/disk-proofs/new-peers-forget-watermark.md)
+- [An old disk served alone a range that had gained replicas](bugs/disk-proofs/old-disk-from-factor-one.md)
+- [An image that was restored with its marker served while its peers started](bugs/disk-proofs/old-disk-with-marker.md)
+- [A rebuild discarded the only intact copy of a range](bugs/disk-proofs/rebuild-discards-intact-copy.md)
+- [A node that returned to its former machine served stale reads](bugs/disk-proofs/return-to-old-address-stale-reads.md)
+- [An old disk answered for a keyspace that was newer than its copy](bugs/disk-proofs/rollback-forgotten-for-later-keyspace.md)
+- [Swapped addresses made intact disks look rolled back](bugs/disk-proofs/swapped-address-false-rollback.md)
+- [`trust-disk --all` failed for a node that was down](bugs/disk-proofs/trust-disk-all-dead-node.md)
+- [`trust-disk --all` waited for ever for a hung node](bugs/disk-proofs/trust-disk-all-hung-node.md)
+- [`trust-disk` ended rebuilds whose peers were up](bugs/disk-proofs/trust-disk-ends-live-rebuild.md)
+- [`trust-disk` ended a rebuild whose only holder was down](bugs/disk-proofs/trust-disk-ends-rebuild-without-holder.md)
+- [`trust-disk` skipped the ranges that were being pulled](bugs/disk-proofs/trust-disk-skips-busy-ranges.md)
+- [`trust-disk` on an empty replica made its peer discard intact rows](bugs/disk-proofs/trusted-empty-replica-erases-peer.md)
+- [A rebuild was over before the log had its end](bugs/disk-proofs/unlogged-rebuild-end.md)
+- [An old disk image passed the timed proofs](bugs/disk-proofs/unnoticed-old-disk.md)
+
+## bugs/drivers
+
+- [COPY swapped columns with cqlsh if a table had a static column](bugs/drivers/cqlsh-static-column-order.md)
+- [Node.js and Java 3 never reconnected to a drained node](bugs/drivers/drained-node-never-reconnected.md)
+- ["Let the driver retry" undid deletes](bugs/drivers/driver-retry-advice.md)
+- [Java 3 requests and Python batches were retried without end](bugs/drivers/endless-reprepare.md)
+- [Java sessions used one node after a restart of the whole cluster](bugs/drivers/java-reconnection-after-full-stop.md)
+- [The Java driver's retry of a `TRUNCATE` deleted later writes](bugs/drivers/java-retry-of-truncate.md)
+- [A Java session's schema statements timed out after a rolling restart](bugs/drivers/java-schema-refresh-blocked.md)
+- [The Java driver 3 dropped an added field](bugs/drivers/java3-added-field-dropped.md)
+- [A drain failed requests of the Java driver 3](bugs/drivers/java3-drain.md)
+- [ALTER TYPE ADD sent no event for containing types](bugs/drivers/nested-type-event-missing.md)
+- [A restart left a node unused by Node.js for good](bugs/drivers/nodejs-empty-pool.md)
+- [Node.js was told of a type change after mere evictions](bugs/drivers/nodejs-false-type-change.md)
+- [An old Node.js id makes an unrelated PREPARE fail (partly fixed)](bugs/drivers/nodejs-old-id-false-type-change.md)
+- [Node.js stored values encoded by another type](bugs/drivers/nodejs-wrong-variable-types.md)
+- [Python abandoned a node that had refused a login](bugs/drivers/python-abandons-node.md)
+- [Open sessions kept a node's old rack](bugs/drivers/set-rack-without-event.md)
+
+## bugs/limits
+
+- [The limits on a statement's cost refused statements that b18cc03 served](bugs/limits/cost-limits-refuse-valid-statements.md)
+- [Sorted files exhausted the descriptors](bugs/limits/descriptor-exhaustion.md)
+- [A schema change after a failed one skipped the survey of the heaps](bugs/limits/heap-survey-skipped-after-timeout.md)
+- [Invalid frames were accepted](bugs/limits/invalid-frames-accepted.md)
+- [A peer's message that broke an invariant was applied, or stopped the node](bugs/limits/invalid-peer-messages.md)
+- [Large requests delay other clients (partly fixed)](bugs/limits/large-requests-delay-clients.md)
+- [Long keys stopped a node at every start](bugs/limits/long-keys-crash-loop.md)
+- [Short invalid statements filled the heap for good](bugs/limits/parser-cache-leak.md)
+- [One statement of a role without rights stopped a node](bugs/limits/parser-stack-overflow.md)
+- [One statement that repeats a value stopped the node](bugs/limits/repeated-value-expansion.md)
+- [Each reset connection logged a warning](bugs/limits/reset-connection-log-flood.md)
+- [Large values stopped a node with a small heap](bugs/limits/small-heap-hostile-load.md)
+- [A client that stopped within a request made other clients' writes fail](bugs/limits/stalled-upload.md)
+- [Cached plans took many times the limit of the statement caches](bugs/limits/statement-cache-weight.md)
+- [A bound set of 12 MB exhausted a heap of 1 GiB](bugs/limits/tuple-key-expansion.md)
+- [`verify` and scans over truncated rows had no bound on their steps](bugs/limits/unbounded-skipping.md)
+- [Healthy clients were reset in place of clients that did not read](bugs/limits/unread-responses.md)
+
+## bugs/membership
+
+- [`decommission` waited forever after an early cancellation](bugs/membership/decommission-cancelled-early.md)
+- [`decommission` succeeded while the node still held its ranges](bugs/membership/decommission-new-address.md)
+- [`decommission --host A B` removed A too](bugs/membership/decommission-removes-host.md)
+- [A node whose start kept failing ended QUORUM on the other two](bugs/membership/failing-start-ends-quorum.md)
+- [A starting node replicated with another cluster](bugs/membership/foreign-cluster-rounds-at-start.md)
+- [A node did not start if another user owned `cluster/`](bugs/membership/foreign-metadata-directory.md)
+- [A seed that had left founded a second cluster](bugs/membership/former-seed-founds-cluster.md)
+- [An acceptor's full disk kept another node's only copies unavailable](bugs/membership/full-acceptor-blocks-only-copies.md)
+- [A joiner whose seeds had left waited indefinitely](bugs/membership/joiner-waits-for-departed-seeds.md)
+- [Nodes with damaged metadata did not start beside each other, or beside full peers](bugs/membership/lost-metadata-not-supplied.md)
+- [The metadata grew with each moved range](bugs/membership/metadata-grows-with-moves.md)
+- [Metadata above 64 MiB reached no other node](bugs/membership/metadata-over-message-limit.md)
+- [A leftover node of an older cluster stopped the founder of an established one](bugs/membership/old-cluster-stops-founder.md)
+- [An epoch from a cluster of one or two nodes confirmed itself (partly open)](bugs/membership/old-epoch-with-sole-acceptor.md)
+- [`recover-metadata` was refused while every live node was leaving](bugs/membership/recover-metadata-refused-while-leaving.md)
+- [`recover-metadata` could make a full node the only acceptor](bugs/membership/recovery-selects-full-acceptor.md)
+- [`remove-node` skipped its check for a serving node](bugs/membership/remove-node-check-skipped.md)
+- [`remove-node` counted an empty replica as a holder](bugs/membership/remove-node-counts-empty-replica.md)
+- [`remove-node` mistook another cluster's node for the dead one](bugs/membership/remove-node-reused-address.md)
+- [A node that was removed while cut off acknowledged writes](bugs/membership/removed-node-serves.md)
+- [A repeated `cancel-move` decommissioned the node again](bugs/membership/repeated-cancel-move-decommissions.md)
+- [`--replace` made a repeated `cancel-move` reverse the first](bugs/membership/replacement-forgets-cancellation.md)
+- [Ring changes failed requests on a busy host](bugs/membership/ring-change-on-busy-host.md)
+- [The runbook advised a removal that `remove-node` refuses](bugs/membership/runbook-remove-after-recovery.md)
+- [A second cluster was served although the first could reach it](bugs/membership/second-cluster-before-probe.md)
+- [A second cluster was served for good after a start with other seeds](bugs/membership/second-cluster-survives-new-seeds.md)
+- [A node refused the rack that was set while it was down](bugs/membership/set-rack-of-down-node.md)
+- [`replace_address` in the file overrode `--replace`](bugs/membership/stale-replace-address.md)
+- [A node with damaged metadata took a stale seed's epoch, and deleted ranges](bugs/membership/stale-seed-discards-ranges.md)
+- [An entry that two full acceptors could not save kept only copies unavailable](bugs/membership/unsaved-vote-blocks-only-copies.md)
+- [A node that waited for an epoch answered no `status`, and a late epoch stopped it](bugs/membership/waiting-node-unanswered.md)
+
+## bugs/replication
+
+- [Damage after a cancelled move left half of a write](bugs/replication/cancelled-source-tears-write.md)
+- [A catch-up over many deleted rows never ended](bugs/replication/catch-up-over-deleted-rows.md)
+- [Deleted rows of a cached wide partition returned after a purge](bugs/replication/deleted-rows-return.md)
+- [An emptied cell read as a zero-length value after the clocks stepped back](bugs/replication/emptied-cell-revived.md)
+- [`status --require-converged` passed while copies lacked writes](bugs/replication/false-convergence-after-stop.md)
+- [Large rows delay repair (open)](bugs/replication/large-rows-delay-repair.md)
+- [After lowering the factor to one, a drop did not wait for the three current replicas](bugs/replication/lowered-factor-skips-adoption.md)
+- [The purge fence fell behind earlier writes after a stop of all nodes](bugs/replication/purge-fence-recedes-after-stop.md)
+- [With fewer nodes than the factor, quorums shrank while ranges moved](bugs/replication/quorum-shrinks-during-move.md)
+- [A failed read repair blamed a restart](bugs/replication/read-repair-failure-unnamed.md)
+- [Read repairs used up a full replica's reserve, and it stayed full](bugs/replication/read-repair-takes-reserve.md)
+- [A write that had been read was reported as refused](bugs/replication/refused-write-was-visible.md)
+- [Slow repair with many keyspaces did not repeat](bugs/replication/slow-repair-many-keyspaces.md)
+- [A partition stayed unreadable after its range tombstones were repaired](bugs/replication/stale-watermark-refuses-reads.md)
+- [Unavailable reported enough live replicas during a move](bugs/replication/unavailable-counts-during-move.md)
+
+## bugs/schema
+
+- [A cut-off node acknowledged writes that a successful change had voided](bugs/schema/cut-off-node-old-schema.md)
+- [A repeated DROP IF EXISTS succeeded before the drop was in force](bugs/schema/drop-if-exists-not-in-force.md)
+- [A TRUNCATE whose coordinator died deleted later writes](bugs/schema/late-truncate.md)
+- [Keyspaces with many ranges exhausted every heap](bugs/schema/many-keyspaces.md)
+- [One TRUNCATE of the Python driver took effect twice](bugs/schema/repeated-truncate.md)
+- [The schema's size limit ignored smaller heaps and departures](bugs/schema/schema-limit-smallest-heap.md)
+- [QUORUM writes were acknowledged without a field that had been added](bugs/schema/stale-coordinator-drops-field.md)
+- [A repeated TRUNCATE emptied a table that had been created again](bugs/schema/truncate-repeated-after-create.md)
+- [A TRUNCATE that was retransmitted to a resumed machine deleted later writes](bugs/schema/truncate-retransmitted-after-pause.md)
+- [A driver's retry of a TRUNCATE deleted later writes](bugs/schema/truncate-retry-on-busy-connection.md)
+- [A write in flight during TRUNCATE was applied twice](bugs/schema/write-repeated-after-truncate.md)
+
+## bugs/security
+
+- [An ALTER KEYSPACE without effect needed no permission](bugs/security/alter-keyspace-without-permission.md)
+- [A client certificate could join the cluster](bugs/security/client-certificate-joins.md)
+- [A waiting node did not reread its credentials](bugs/security/credentials-not-reloaded.md)
+- [A connection got READY and was then closed](bugs/security/evicted-after-login.md)
+- [`tutti init` created a second CA](bugs/security/init-creates-second-ca.md)
+- [`tutti init` overwrote the key of the CA](bugs/security/init-overwrites-ca-key.md)
+- [One address's wrong passwords kept a role out from every address](bugs/security/login-waits-on-starved-check.md)
+- [A leaked password kept its connections, and errors quoted passwords](bugs/security/old-password-keeps-connections.md)
+- [Other users of the machine could read the roles' password hashes](bugs/security/readable-password-hashes.md)
+- [A node reloaded the certificate of another node](bugs/security/reload-foreign-certificate.md)
+- [The first attempt of a retried `GRANT` undid a later `REVOKE`](bugs/security/retried-grant-undoes-revoke.md)
+- [A dropped role received schema events, and refusals named internal rights](bugs/security/role-events-and-permission-names.md)
+- [A client without a login made the logins of others fail](bugs/security/strangers-fail-logins.md)
+
+## bugs/snapshots
+
+- [Rows of a restore arrived after a TRUNCATE](bugs/snapshots/restore-after-truncate.md)
+- [Four ordinary cases blocked a snapshot or a restore for good](bugs/snapshots/restore-cannot-be-repeated.md)
+- [A restore continued the interrupted restore of another keyspace](bugs/snapshots/restore-continues-other-table.md)
+- [A restore continued in a copy of its table](bugs/snapshots/restore-copied-marker.md)
+- [A restore left out tombstones, so deleted rows returned](bugs/snapshots/restore-drops-tombstones.md)
+- [A restore was refused until an upgrade had ended](bugs/snapshots/restore-during-upgrade.md)
+- [A restore into a cluster that had been stopped lowered the timestamp floor](bugs/snapshots/restore-floor-lagging-clock.md)
+- [A hung backup mount stopped a node's reads](bugs/snapshots/restore-hung-mount.md)
+- [A restore accepted a file with another's content](bugs/snapshots/restore-misplaced-file.md)
+- [A restore undid the drop of a column that was added again](bugs/snapshots/restore-readded-column.md)
+- [A restore into `system` left rows that could not be read or dropped](bugs/snapshots/restore-rename-system.md)
+- [A repeated restore left roles without their rights](bugs/snapshots/restore-roles-interrupted.md)
+- [A restore waited 30 minutes for a silent node](bugs/snapshots/restore-silent-node.md)
+- [A restore exited with 0 without completing its tables](bugs/snapshots/restore-stale-completion.md)
+- [A snapshot with a large deleted partition did not restore from a slow mount](bugs/snapshots/restore-timeout-on-deleted-data.md)
+- [A node whose clock was ahead restored no rows with a TTL](bugs/snapshots/restore-wrong-clock-omits-rows.md)
+- [After two changes of `shards`, snapshots failed and deletes freed no space](bugs/snapshots/snapshot-after-resharding.md)
+- [A second command destroyed a snapshot that the first had reported as saved](bugs/snapshots/snapshot-concurrent-commands.md)
+- [A continued snapshot ignored `--keyspace`](bugs/snapshots/snapshot-continued-other-keyspace.md)
+- [A snapshot's cut saved part of a write](bugs/snapshots/snapshot-cut-tears-write.md)
+- [Later snapshots shared a damaged file of their base](bugs/snapshots/snapshot-damaged-base.md)
+- [A delayed copy could damage a completed snapshot](bugs/snapshots/snapshot-delayed-copy.md)
+- [A snapshot that spanned the drop of a column restored deleted values](bugs/snapshots/snapshot-dropped-column.md)
+- [A snapshot through a former owner lacked the writes since the cutover](bugs/snapshots/snapshot-former-owner.md)
+- [A snapshot held rows of keyspaces that `--keyspace` omitted](bugs/snapshots/snapshot-holds-other-keyspaces.md)
+- [A corrupt block that a snapshot found started no rebuild](bugs/snapshots/snapshot-leaves-damage-unreported.md)
+- [A flipped bit in the manifest made a restore omit rows](bugs/snapshots/snapshot-manifest-unchecked.md)
+- [Snapshots failed in a partly upgraded cluster](bugs/snapshots/snapshot-mixed-releases.md)
+- [A snapshot had a later write without an earlier one](bugs/snapshots/snapshot-partition-gap.md)
+- [A snapshot of one keyspace held the password hashes of all roles](bugs/snapshots/snapshot-password-hashes.md)
+- [A snapshot took the field names of a recreated type](bugs/snapshots/snapshot-recreated-type.md)
+- [One replica's damaged file stood in for another's intact copy](bugs/snapshots/snapshot-shared-damaged-file.md)
+- [A snapshot left out tables and columns that its contact had not heard of](bugs/snapshots/snapshot-stale-schema.md)
+- [With a rack down, a keyspace with two copies failed the snapshot](bugs/snapshots/snapshot-two-copies-rack-down.md)
+
+## bugs/storage
+
+- [Compaction beside large values wrote thousands of tiny files](bugs/storage/compaction-tiny-files.md)
+- [One SELECT behind many range tombstones stopped every replica](bugs/storage/range-tombstone-read.md)
+- [Range deletes made a partition unreadable](bugs/storage/range-tombstones-unreadable.md)
+- [A start with another `shards` failed on a leftover file](bugs/storage/resharding-leftover-file.md)
+
+## bugs/tools
+
+- [The audit reported purged tombstones as lost rows](bugs/tools/audit-false-disk-warning.md)
+- [The audit imported a write without its expired cells](bugs/tools/audit-imports-partial-write.md)
+- [The audit read no block of a range with one copy](bugs/tools/audit-skips-single-copy.md)
+- [The audit judged expiry by an unchecked clock](bugs/tools/audit-wrong-clock.md)
+- [Rows of a finished import returned after `TRUNCATE`](bugs/tools/copy-duplicate-after-truncate.md)
+- [A script of COPY statements failed when its `--host` stopped](bugs/tools/copy-fails-on-control-node-stop.md)
+- [COPY TO wrote another character than the stored one](bugs/tools/copy-lossy-encoding.md)
+- [COPY FROM stored malformed text as another value](bugs/tools/copy-malformed-uuid.md)
+- [COPY FROM wrote 127 rows behind an invalid one](bugs/tools/copy-past-invalid-row.md)
+- [An import failed when a node went silent](bugs/tools/copy-retry-outlives-grace.md)
+- [A retried line of COPY FROM overwrote a later line](bugs/tools/copy-retry-reorders-rows.md)
+- [COPY FROM failed after a column's type changed in the same shell](bugs/tools/copy-stale-prepared-statement.md)
+- [COPY took its columns from an outdated schema](bugs/tools/copy-stale-schema.md)
+- [COPY TO failed when one node of three died](bugs/tools/copy-to-aborts-on-node-loss.md)
+- [`COPY TO` disabled an access control list](bugs/tools/copy-to-clears-acl-mask.md)
+- [COPY TO dropped a file's access control list](bugs/tools/copy-to-drops-acl.md)
+- [COPY TO changed a file's owner, and mishandled descriptors above 2](bugs/tools/copy-to-owner-and-descriptor.md)
+- [COPY TO replaced a symbolic link](bugs/tools/copy-to-symlink.md)
+- [The inference of the CSV dialect changed text](bugs/tools/csv-dialect-guesses.md)
+- [COPY changed values that the driver's Java types cannot hold](bugs/tools/csv-value-changes.md)
+- [DSBulk's hexadecimal blobs were decoded as Base64](bugs/tools/dsbulk-hex-blob.md)
+- [The migration guide made a row permanent whose INSERT had expired](bugs/tools/migration-guide-expired-insert.md)
+- [The migration guide left rows that the source had expired or deleted](bugs/tools/migration-guide-row-markers.md)
+- [Three outputs of commands were misleading](bugs/tools/misleading-command-output.md)
+- [The audit reported live rows as lost after a grace period was raised](bugs/tools/raised-grace-false-audit-warning.md)
+- [A comment swallowed the rest of a script with CR line ends](bugs/tools/script-line-ends.md)
+- [The shell failed on the TTLs of a collection](bugs/tools/shell-collection-ttl.md)
+- [The shell stored U+FFFD in place of text](bugs/tools/shell-input-encoding.md)
+- [The interactive shell looped after a failed `COPY FROM`](bugs/tools/shell-loops-after-failed-copy.md)
+- [The shell continued a script in another cluster](bugs/tools/shell-reconnects-to-other-cluster.md)
+- [The shell printed values under the names of other columns](bugs/tools/shell-stale-headers.md)
+- [Commands exited with 0 when their output was lost](bugs/tools/shell-write-error.md)
+- [A line that `SKIPROWS` skipped selected the dialect](bugs/tools/skipped-line-selects-dialect.md)
+- [`verify` reported differences when ranges moved during it](bugs/tools/verify-false-differences-during-move.md)

@@ -1,0 +1,36 @@
+# Range deletes made a partition unreadable
+
+**Found by** a model's reading of the limits, and shown on three real nodes.
+
+**How it showed.** After 40,000 range deletes with keys of 1,000 bytes, every read of the partition and every scan of its table got `Invalid`, until the
+tombstones were purged.
+
+**Cause.** A read kept all range tombstones within its slices in memory, and [was refused](range-tombstone-read.md) above 32 MiB or more.
+
+**Fix.** Such a read now collects the keys of its first rows, up to 12 MiB, and passes the header once to find their deletion timestamps (`RowDeletions`). It ends
+with a boundary behind those rows. The same reads took 0.9 to 1.2 s.
+
+**Rejected.** Splitting the slices by the tombstones' bounds, which takes a pass for each part even without rows, and fails if the tombstones nest.
+
+**Cost.** Two further passes over the header for about 100,000 rows, only where the read used to fail.
+
+**Unrepaired tombstones** are part of the result, and still failed the read. In the same passes, `TombstoneWindow` now ends it after 8 MiB of them have begun, and leaves out those that
+the newest one over its first key supersedes, as in a queue. Each part costs three passes over the header.
+
+Three nodes with 1 GiB got 60 MB of tombstones while one was paused; one run each. With the default timeout, all 8 reads succeeded, in up to 5.3 s. With a timeout of 20 s, which keeps tombstones
+in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](../cql/torn-large-response.md): `RowDigest` expected the newest tombstone in the first part, so one in a later part counted as a write.
+The same could fail a read with over 8 MiB of unrepaired tombstones beside more repaired ones than the limit, which used to be one result.
+
+The digest now accepts a tombstone that any part of the earlier pass had, since all of those precede the moment that the response shows. It keeps the stamps from 2 s before the statement on, and the maximum of older ones. `RowDigestTest` holds that.
+
+**Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it
+admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and
+deleting elements or the row, work at any size: a map of 150 MiB was replaced with one node down, and then repaired.
+
+**Failed attempt.** A build with messages of 256 MiB and without the limits on results read that map at 70 and 100 MiB, in 2.4 to 3.6 s, and timed out at 150 MiB. It only moves the limit,
+lets one read exceed the memory budget, and sends frames that b18cc03 refuses. A fix needs reads of a collection in parts, which CQL here lacks.
+
+**Test.** `ManyRangeTombstonesTest.readsRowsUnderMoreRangeTombstonesThanItMayKeep` and `readsRowsUnderNestedRangeTombstonesThatReplicasMayLack`.
+
+Two related leads did not reproduce. A scan over 90,000 range tombstones, once seen to take 13 s, takes under 1 s since listings stop at a large header. If only some
+replicas have such a header, the partition is read separately (`RangeListingTest`).

@@ -1,0 +1,69 @@
+# Warming up a restarted node
+
+## Problem
+
+A restarted node opened its client port after 2.4 s, and drivers sent it a third of the load at once. At 60,000
+operations/s, the next two seconds had a read p99 of 569 ms. On two cores the JIT compiler needs about 15 s of CPU for
+the request path. Replica traffic compiles storage, but not the CQL and coordinator code.
+
+## Design
+
+Three throwaway nodes start inside the process and take a synthetic load through real sockets, so that quorum reads,
+replies from peers and TLS are compiled too. The real node was not used for this, because synthetic writes must never
+reach real data. The load's tables and statements are generic.
+
+## Measurements
+
+Three nodes with two cores each, 60,000 operations/s, 30,000 listeners, a shared virtual machine, and anti-entropy not
+yet running. Each row is one SIGKILL and restart within the same run, so small differences are noise: undisturbed
+two-second windows had a read p99 of 3 to 6 ms.
+
+| `warm_up_timeout` | client port opens after | worst read p99 while warming up | read p99 in the next three windows |
+|---|---|---|---|
+| 0s | 2.4 s | | 569, 20, 4.6 ms |
+| 8s | 10.7 s | 33 ms | 5.8, 7.7, 10.1 ms |
+| 16s | 20.3 s | 31 ms | 6.5, 3.7, 3.8 ms |
+
+Times exclude the JVM's own start. Three mistakes showed:
+
+- **The warm-up slowed the other coordinators' reads**, which is the 33 ms above: they still read from the busy replica.
+  They now prefer replicas whose status is `SERVING`.
+- **It starved the catch-up**, whose threads have a lower priority. On a real two-core machine the node warmed up for
+  8 s and then waited 7 s more to become readable. It now catches up first, which also compiles the replica's code.
+- **On one core it is useless**: 6.6 of the 8 s went to starting the scratch nodes, and 1,221 requests ran. It is now
+  skipped there.
+
+The gain of these three changes was not measured on its own. The wait for catch-up already helps by itself: at 100,000
+operations/s, a node without the warm-up opened its port after 8.2 s, and read p99 then stayed between 8 and 15 ms for
+16 s. With the warm-up a loaded node opens its port after about 20 s, which misses the goal of 10 s; it takes writes as
+a replica after about 3 s. `warm_up_timeout: 0s` makes the opposite trade.
+
+## Making the compiler faster
+
+The warm-up alone, on two cores, until the compiler went idle. One run each, two for the defaults.
+
+| JVM options | wall time | compiler time |
+|---|---|---|
+| defaults | 16.7, 16.7 s | 15.5, 15.6 s |
+| `InlineSmallCode=1000` | 14.8 s | 13.2 s |
+| the same with `FreqInlineSize=120` | 9.6 s | 9.3 s |
+| `FreqInlineSize=100`, `InlineSmallCode=600`, `MaxInlineLevel=9` | 9.7 s | 8.0 s |
+| no on-stack replacement | 15.2 s | 15.9 s |
+| fewer loop optimizations | 19.9 s | 18.9 s |
+
+The third row cost about 3% of the saturation throughput (166,000 to 184,000 operations/s against 170,000 to 190,000),
+which is within the noise of one run each.
+
+I expected JDK 25's AOT cache to solve the problem. It holds loaded classes and profiles, but no compiled code. A cache
+trained on the warm-up (40 MB, 18 s to build) shortened the scratch cluster's start from 2.9 to 2.2 s, and 44,000
+requests ran in 8 s instead of 41,000. That did not justify a training step in every build. A third compiler thread
+made it worse, at 29,000 requests.
+
+## When it runs
+
+| Case | Warm-up | Ends at the latest, counted from when the JVM has its heap |
+|---|---|---|
+| 200 requests a second or more | After the catch-up, until the compiler goes idle | At `warm_up_timeout`; below 10,000 a second sooner, down to 40% of it |
+| A new node, under any load | The same, at a low priority | At `warm_up_timeout` |
+| Less load, on [reserved processors](../../docs/configuration.md#processors) | Only the failure, the return and the join | At 40% of `warm_up_timeout` |
+| Less load otherwise; a restart while no other node serves; one processor | None | |
