@@ -12,6 +12,7 @@
   </licenses>
   <modules>
     <module>core</module>
+    <module>testkit</module>
     <module>storage</module>
     <module>cluster</module>
     <module>replication</module>

@@ -25,45 +25,4 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
-  <build>
-    <!-- The test-jar shares the packages simulation and testing with other modules' tests and with the simulator's main source.
-         It is built in the compile phase, even when tests are skipped, so that every reactor build can resolve it. -->
-    <plugins>
-      <plugin>
-        <groupId>org.apache.maven.plugins</groupId>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <executions>
-          <execution>
-            <id>default-testCompile</id>
-            <phase>compile</phase>
-            <configuration>
-              <skip>false</skip>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-      <plugin>
-        <groupId>org.apache.maven.plugins</groupId>
-        <artifactId>maven-jar-plugin</artifactId>
-        <executions>
-          <execution>
-            <phase>compile</phase>
-            <goals>
-              <goal>test-jar</goal>
-            </goals>
-            <configuration>
-              <skip>false</skip>
-              <includes>
-                <include>dev/tutti/core/simulation/**</include>
-                <include>dev/tutti/core/testing/**</include>
-              </includes>
-              <excludes>
-                <exclude>**/*Test.class</exclude>
-              </excludes>
-            </configuration>
-          </execution>
-        </executions>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -18,9 +18,8 @@
     </dependency>
     <dependency>
       <groupId>dev.tutti</groupId>
-      <artifactId>tutti-core</artifactId>
+      <artifactId>tutti-testkit</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

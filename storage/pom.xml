@@ -22,9 +22,8 @@
     </dependency>
     <dependency>
       <groupId>dev.tutti</groupId>
-      <artifactId>tutti-core</artifactId>
+      <artifactId>tutti-testkit</artifactId>
       <version>${project.version}</version>
-      <type>test-jar</type>
       <scope>test</scope>
     </dependency>
   </dependencies>

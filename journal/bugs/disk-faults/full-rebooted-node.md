@@ -13,4 +13,4 @@ That is the evidence that would have confirmed them, or rebuilt the one that los
 **What remains.** Two full replicas serve no QUORUM read until they get space, their ranges move, or `tutti trust-disk` runs. Neither can store what the third holds, and that may
 include writes that its disk acknowledged and lost. Reading all three replicas would be exact, but needs a further kind of read, and a repair onto unconfirmed copies. It was not tried.
 
-**Tests.** `FullDiskTest.movesRangesAwayFromRebootedNodeThatCannotPull`. `KnownIssuesTest.readsAtQuorumAfterRebootOfTwoFullReplicas` shows what remains.
+**Tests.** `FullDiskTest.movesRangesAwayFromRebootedNodeThatCannotPull`. `DiskProofKnownIssuesTest.readsAtQuorumAfterRebootOfTwoFullReplicas` shows what remains.

@@ -34,4 +34,4 @@ Of overlapping truncations of a table that is being written, all but the first c
 **What no fix can cover.** An application that marks the statement idempotent, or sets a gocql retry policy, asks for a second execution, also after a broken connection. If that has a new timestamp
 and a write overtakes it, the nodes see `TRUNCATE`, `INSERT`, `TRUNCATE`, exactly as from an application that means it and whose clock is a few milliseconds behind.
 
-**Tests.** `RetriedChangeTest`, `UnpreparedChangeTest`. `KnownIssuesTest.keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate`, an expected failure, shows the rest.
+**Tests.** `RetriedChangeTest`, `UnpreparedChangeTest`. `TruncateKnownIssuesTest.keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate`, an expected failure, shows the rest.

@@ -47,4 +47,4 @@ A client whose timeout is below 2 s can still lose the writes of the difference,
 **What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
 a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written. The same holds for a second delayed statement after a refusal on that connection, which equals the repeat of a client whose clock has fallen behind.
 
-**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; an expected failure in `KnownIssuesTest` for the rest.
+**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; an expected failure in `TruncateKnownIssuesTest` for the rest.

@@ -21,4 +21,4 @@ Keeping the truncated rows to recognize their repeats would refuse a second impo
 A write that the application sends again is a new write. A delay under 1 s is left alone by choice: it is usual under load, and refusing it would fail ordinary writes beside a truncation.
 In each case that attempt had no answer when the truncation began, and a write with an unknown outcome [may take effect later](../../../docs/guarantees.md).
 
-**Tests.** `NodeLossRetryTest.importResetsConnectionWithAbandonedWrites`, `AbandonedAttemptTest`, `SendTimeEstimatorTest`. `KnownIssuesTest.ignoresRepeatOfWriteFromBeforeTruncate`, an expected failure, shows what remains.
+**Tests.** `NodeLossRetryTest.importResetsConnectionWithAbandonedWrites`, `AbandonedAttemptTest`, `SendTimeEstimatorTest`. `TruncateKnownIssuesTest.ignoresRepeatOfWriteFromBeforeTruncate`, an expected failure, shows what remains.

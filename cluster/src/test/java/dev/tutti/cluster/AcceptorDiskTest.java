@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestCluster.Node;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

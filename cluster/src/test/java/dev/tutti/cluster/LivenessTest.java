@@ -4,7 +4,7 @@ import static dev.tutti.cluster.TestCluster.isStatusEverywhere;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.TestCluster.Node;
-import dev.tutti.core.simulation.NetworkConditions;
+import dev.tutti.testkit.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

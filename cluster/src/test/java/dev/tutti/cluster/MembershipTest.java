@@ -10,7 +10,7 @@ import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -9,7 +9,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
-import dev.tutti.core.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedDisk;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -10,7 +10,7 @@ import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.response.result.Rows;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 

@@ -10,7 +10,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowMerger;
-import dev.tutti.core.simulation.SimulatedProcess;
+import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;

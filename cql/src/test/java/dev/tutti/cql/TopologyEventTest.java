@@ -14,7 +14,7 @@ import com.datastax.oss.protocol.internal.response.result.SchemaChange;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.metadata.Node;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

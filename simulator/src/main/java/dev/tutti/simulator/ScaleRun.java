@@ -2,12 +2,12 @@ package dev.tutti.simulator;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.core.simulation.SimulatedNetwork;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.workload.Workload;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

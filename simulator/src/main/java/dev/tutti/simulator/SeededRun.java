@@ -1,6 +1,5 @@
 package dev.tutti.simulator;
 
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.fault.FaultProfile;
@@ -10,6 +9,7 @@ import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
 import dev.tutti.simulator.workload.Workload;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

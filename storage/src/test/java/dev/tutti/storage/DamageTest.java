@@ -15,7 +15,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.core.simulation.SimulatedDisk.Image;
+import dev.tutti.testkit.simulation.SimulatedDisk.Image;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -16,7 +16,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler;
-import dev.tutti.core.simulation.ImmediateBackgroundScheduler;
-import dev.tutti.core.simulation.SimulatedDisk.Image;
+import dev.tutti.testkit.simulation.ImmediateBackgroundScheduler;
+import dev.tutti.testkit.simulation.SimulatedDisk.Image;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

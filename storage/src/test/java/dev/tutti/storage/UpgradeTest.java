@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.simulation.SimulatedDisk.Image;
+import dev.tutti.testkit.simulation.SimulatedDisk.Image;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

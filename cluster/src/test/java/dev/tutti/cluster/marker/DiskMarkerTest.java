@@ -3,8 +3,8 @@ package dev.tutti.cluster.marker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.FileSystem;
-import dev.tutti.core.simulation.SimulatedDisk;
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

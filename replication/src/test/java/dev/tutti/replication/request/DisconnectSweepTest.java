@@ -3,7 +3,7 @@ package dev.tutti.replication.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

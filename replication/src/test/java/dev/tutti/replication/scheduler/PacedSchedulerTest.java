@@ -10,7 +10,7 @@ import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.Simulation;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

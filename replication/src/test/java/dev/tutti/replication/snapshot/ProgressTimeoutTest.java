@@ -3,7 +3,7 @@ package dev.tutti.replication.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;

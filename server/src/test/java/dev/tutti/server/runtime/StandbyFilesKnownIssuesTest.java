@@ -2,7 +2,7 @@ package dev.tutti.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,6 @@
 package dev.tutti.server.security;
 
-import dev.tutti.core.testing.ExpectedFailure;
+import dev.tutti.testkit.junit.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of logins that README.md lists. Each test asserts the correct behavior. */

@@ -1,8 +1,8 @@
 package dev.tutti.simulator.fault;
 
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.simulation.Simulation;
 import java.util.random.RandomGenerator;
 
 /** Faults and operator actions that a safeguard is needed for only together, and that rarely coincide by chance. */

@@ -1,9 +1,9 @@
 package dev.tutti.simulator.fault;
 
-import dev.tutti.core.simulation.NetworkConditions;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.simulation.NetworkConditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

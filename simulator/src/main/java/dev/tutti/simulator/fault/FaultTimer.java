@@ -1,6 +1,6 @@
 package dev.tutti.simulator.fault;
 
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.tutti.simulator.fault;
 
-import dev.tutti.core.simulation.NetworkConditions;
-import dev.tutti.core.simulation.SimulatedProcess;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.simulation.NetworkConditions;
+import dev.tutti.testkit.simulation.SimulatedProcess;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;

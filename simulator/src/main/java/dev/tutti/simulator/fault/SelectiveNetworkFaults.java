@@ -2,11 +2,11 @@ package dev.tutti.simulator.fault;
 
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.core.simulation.SimulatedNetwork;
-import dev.tutti.core.simulation.SimulatedNetwork.Message;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,14 +1,14 @@
 package dev.tutti.simulator.fault;
 
 import dev.tutti.cluster.NodeStatus;
-import dev.tutti.core.simulation.NetworkConditions;
-import dev.tutti.core.simulation.SimulatedClock;
-import dev.tutti.core.simulation.SimulatedDisk;
-import dev.tutti.core.simulation.SimulatedNetwork;
-import dev.tutti.core.simulation.SimulatedProcess;
 import dev.tutti.replication.DataNode;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.testkit.simulation.NetworkConditions;
+import dev.tutti.testkit.simulation.SimulatedClock;
+import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package dev.tutti.simulator.model;
 
 import dev.tutti.core.data.Atoms;
-import dev.tutti.core.simulation.SimulatedClock;
+import dev.tutti.testkit.simulation.SimulatedClock;
 import java.util.Comparator;
 
 /**

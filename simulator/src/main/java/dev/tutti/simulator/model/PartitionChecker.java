@@ -2,12 +2,12 @@ package dev.tutti.simulator.model;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.tutti.core.simulation.SimulatedClock;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.model.Operation.Read;
 import dev.tutti.simulator.model.Operation.Span;
 import dev.tutti.simulator.model.Operation.Write;
+import dev.tutti.testkit.simulation.SimulatedClock;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package dev.tutti.simulator.trace;
 
-import dev.tutti.core.simulation.Simulation;
+import dev.tutti.testkit.simulation.Simulation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

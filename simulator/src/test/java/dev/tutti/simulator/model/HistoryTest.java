@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.model.Operation.Outcome;
 import dev.tutti.simulator.model.Operation.Span;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;

@@ -6,9 +6,6 @@ import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.core.simulation.SimulatedDisk;
-import dev.tutti.core.simulation.SimulatedNetwork.Message;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -23,9 +20,15 @@ import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.statement.CqlClient;
+import dev.tutti.simulator.statement.CqlResponse;
+import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.simulator.workload.Workload;
 import dev.tutti.storage.StorageException;
+import dev.tutti.testkit.simulation.SimulatedDisk;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
+import dev.tutti.testkit.simulation.Simulation;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -37,27 +40,27 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Drives a simulated cluster step by step, with control over which replicas get which request. */
-final class Scenario {
-    static final Duration GRACE = Duration.ofSeconds(5);
+public final class Scenario {
+    public static final Duration GRACE = Duration.ofSeconds(5);
 
-    final Simulation simulation;
-    final SimulatedCluster cluster;
+    public final Simulation simulation;
+    public final SimulatedCluster cluster;
     private List<SimulatedNode> reachableReplicas = List.of();
     private List<String> addressesWithoutPulls = List.of();
     private boolean isRepairPaused;
     private boolean areHintsPaused;
 
     /** Forms a cluster whose nodes are in three racks. Hints are held back until {@link #resumeHints}. */
-    Scenario(long seed, int nodeCount, int replicationFactor) {
+    public Scenario(long seed, int nodeCount, int replicationFactor) {
         this(seed, Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds()));
     }
 
-    Scenario(long seed, ClusterLayout layout) {
+    public Scenario(long seed, ClusterLayout layout) {
         this(seed, layout, _ -> {});
     }
 
     /** @param preparation runs before any node starts */
-    Scenario(long seed, ClusterLayout layout, Consumer<SimulatedCluster> preparation) {
+    public Scenario(long seed, ClusterLayout layout, Consumer<SimulatedCluster> preparation) {
         simulation = new Simulation(seed);
         cluster = new SimulatedCluster(simulation, layout, new History(simulation));
         preparation.accept(cluster);
@@ -68,50 +71,50 @@ final class Scenario {
     }
 
     /** Forms such a cluster with trust_timed_disk_proofs set to isTrusted. */
-    static Scenario createWithTimedProofs(boolean isTrusted, long seed, int nodeCount, int replicationFactor) {
+    public static Scenario createWithTimedProofs(boolean isTrusted, long seed, int nodeCount, int replicationFactor) {
         ClusterLayout layout = Layouts.createFixedLayout(nodeCount, replicationFactor, (int) GRACE.toSeconds());
         return new Scenario(seed, isTrusted ? layout.withTimedDiskProofs() : layout);
     }
 
-    SimulatedNode getNode(int index) {
+    public SimulatedNode getNode(int index) {
         return cluster.getNodes().get(index);
     }
 
     /** Returns a key of the first table. */
-    PartitionKey createKey(int keyIndex) {
+    public PartitionKey createKey(int keyIndex) {
         return createKey(0, keyIndex);
     }
 
-    PartitionKey createKey(int tableIndex, int keyIndex) {
+    public PartitionKey createKey(int tableIndex, int keyIndex) {
         return Workload.createKey(
                 cluster.getTable(SimulatedCluster.TABLES.get(tableIndex)).id(), keyIndex);
     }
 
     /** Returns the true wall time as a timestamp, which increases with every request. */
-    long getTimestamp() {
+    public long getTimestamp() {
         return cluster.getTrueWallMicros();
     }
 
-    Atom createValue(int row, int value) {
+    public Atom createValue(int row, int value) {
         return Atom.ofValue(new Cell(row, Cell.FIRST_COLUMN, Cell.NO_PATH), getTimestamp(), Atoms.NO_EXPIRY, value);
     }
 
-    Atom createDelete(int row) {
+    public Atom createDelete(int row) {
         return Atom.ofRowTombstone(row, row, getTimestamp());
     }
 
     /** Stops repair rounds and moves. Read repair goes on. */
-    void pauseRepair() {
+    public void pauseRepair() {
         isRepairPaused = true;
         simulation.runFor(Duration.ofMillis(100));
     }
 
-    void resumeRepair() {
+    public void resumeRepair() {
         isRepairPaused = false;
     }
 
     /** Replaces any partition by one between the node and all others. */
-    void isolateNode(SimulatedNode isolated) {
+    public void isolateNode(SimulatedNode isolated) {
         List<String> otherAddresses = cluster.listNodes(node -> !node.equals(isolated)).stream()
                 .map(SimulatedNode::getAddress)
                 .toList();
@@ -119,28 +122,28 @@ final class Scenario {
         simulation.getNetwork().partition(List.of(isolated.getAddress()), otherAddresses);
     }
 
-    void resumeHints() {
+    public void resumeHints() {
         areHintsPaused = false;
     }
 
-    Outcome write(SimulatedNode coordinator, ConsistencyLevel consistency, PartitionKey key, Atom... atoms) {
+    public Outcome write(SimulatedNode coordinator, ConsistencyLevel consistency, PartitionKey key, Atom... atoms) {
         return simulation.await(new Client(cluster, coordinator, 0).write(key, consistency, _ -> List.of(atoms)));
     }
 
     /** Requires an acknowledgement at ALL. */
-    void writeToAll(PartitionKey key, Atom... atoms) {
+    public void writeToAll(PartitionKey key, Atom... atoms) {
         assertThat(write(getNode(0), ConsistencyLevel.ALL, key, atoms)).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     /** Requires an acknowledgement from each of the replicas. The first coordinates, and no other gets the write. */
-    void writeOnlyTo(List<SimulatedNode> replicas, PartitionKey key, Atom... atoms) {
+    public void writeOnlyTo(List<SimulatedNode> replicas, PartitionKey key, Atom... atoms) {
         ConsistencyLevel consistency = replicas.size() == 1 ? ConsistencyLevel.ONE : ConsistencyLevel.QUORUM;
         assertThat(restrictTo(replicas, () -> write(replicas.getFirst(), consistency, key, atoms)))
                 .isEqualTo(Outcome.ACKNOWLEDGED);
     }
 
     /** Reads at QUORUM from these replicas only, and returns the live values in the order of the pages. */
-    List<Integer> readFrom(
+    public List<Integer> readFrom(
             List<SimulatedNode> replicas, PartitionKey key, RowSlice slice, boolean isReversed, int pageSize) {
         return getValues(restrictTo(
                 replicas,
@@ -149,15 +152,15 @@ final class Scenario {
                         client -> client.read(key, ConsistencyLevel.QUORUM, List.of(slice), isReversed, pageSize))));
     }
 
-    List<Integer> readFrom(List<SimulatedNode> replicas, PartitionKey key) {
+    public List<Integer> readFrom(List<SimulatedNode> replicas, PartitionKey key) {
         return readFrom(replicas, key, RowSlice.ALL, false, Integer.MAX_VALUE);
     }
 
-    List<Integer> readAtAll(PartitionKey key) {
+    public List<Integer> readAtAll(PartitionKey key) {
         return getValues(request(getNode(0), client -> client.read(key, ConsistencyLevel.ALL)));
     }
 
-    <T> T request(SimulatedNode coordinator, Function<Client, CompletableFuture<T>> request) {
+    public <T> T request(SimulatedNode coordinator, Function<Client, CompletableFuture<T>> request) {
         T response = simulation.await(request.apply(new Client(cluster, coordinator, 0)));
         assertThat(response).as("the response of a successful request").isNotNull();
         cluster.getHistory().check();
@@ -165,17 +168,17 @@ final class Scenario {
     }
 
     /** Returns the live values in one node's storage. */
-    List<Integer> getCopy(SimulatedNode node, PartitionKey key) {
+    public List<Integer> getCopy(SimulatedNode node, PartitionKey key) {
         return getValues(inspectReplicas().getLiveAtoms(key, node.getNodeId()));
     }
 
-    void requireAllCopies(PartitionKey key, Integer... expectedValues) {
+    public void requireAllCopies(PartitionKey key, Integer... expectedValues) {
         for (SimulatedNode node : cluster.getNodes()) {
             assertThat(getCopy(node, key)).as("the copy at %s", node).containsExactly(expectedValues);
         }
     }
 
-    ReplicaInspector inspectReplicas() {
+    public ReplicaInspector inspectReplicas() {
         try {
             return new ReplicaInspector(cluster);
         } catch (StorageException e) {
@@ -183,7 +186,7 @@ final class Scenario {
         }
     }
 
-    long countRebuiltRanges(SimulatedNode node) {
+    public long countRebuiltRanges(SimulatedNode node) {
         return node.getDataNode()
                 .getShard(0)
                 .convergence()
@@ -192,11 +195,11 @@ final class Scenario {
                 .rebuiltRangeCount();
     }
 
-    void flush(SimulatedNode node) {
+    public void flush(SimulatedNode node) {
         simulation.await(node.call(DataNode::flush));
     }
 
-    void compact(SimulatedNode node) {
+    public void compact(SimulatedNode node) {
         simulation.await(node.call(DataNode::compact));
     }
 
@@ -204,7 +207,7 @@ final class Scenario {
      * Damages the first block of each of the node's files, which holds all rows of a small test, and has the node find
      * that.
      */
-    void damageAllRows(SimulatedNode node) {
+    public void damageAllRows(SimulatedNode node) {
         flush(node);
         SimulatedDisk disk = node.getMachine().getDisk();
         disk.listFiles().stream()
@@ -215,19 +218,19 @@ final class Scenario {
     }
 
     /** Resumes repair, and waits until every range watermark has passed the present. */
-    void converge() {
+    public void converge() {
         resumeRepair();
         cluster.waitUntilSettled(getTimestamp());
     }
 
     /** Converges, and waits until every tombstone so far may be purged. */
-    void passGrace() {
+    public void passGrace() {
         converge();
         cluster.waitUntilSettled(getTimestamp() + GRACE.toNanos() / 1_000);
     }
 
     /** Passes the grace period, and compacts until no tombstone and no moved data is left. */
-    void purge() {
+    public void purge() {
         passGrace();
         cluster.waitUntilNone(() -> {
             cluster.getNodes().forEach(this::compact);
@@ -235,14 +238,14 @@ final class Scenario {
         });
     }
 
-    void restart(SimulatedNode node) {
+    public void restart(SimulatedNode node) {
         node.getMachine().losePower();
         node.start();
         simulation.runUntil(node::isServing);
     }
 
     /** Reboots nodes whose pulls all fail from then on, as on a full disk, until {@link #resumePulls}. */
-    void rebootWithoutPulls(List<SimulatedNode> nodes) {
+    public void rebootWithoutPulls(List<SimulatedNode> nodes) {
         addressesWithoutPulls = nodes.stream().map(SimulatedNode::getAddress).toList();
         nodes.forEach(node -> node.getMachine().losePower());
         resumeRepair();
@@ -250,12 +253,12 @@ final class Scenario {
         simulation.runUntil(() -> nodes.stream().allMatch(SimulatedNode::isServing));
     }
 
-    void resumePulls() {
+    public void resumePulls() {
         addressesWithoutPulls = List.of();
     }
 
     /** Runs step repeatedly until the ring is stable, so that it falls into every phase of a move. */
-    void repeatUntilSettled(Runnable step) {
+    public void repeatUntilSettled(Runnable step) {
         long startMicros = getTimestamp();
         for (Optional<String> obstacle = Optional.of(""); obstacle.isPresent(); ) {
             step.run();
@@ -266,7 +269,7 @@ final class Scenario {
     }
 
     /** Sends a request that no checker records, and returns its result or its {@link RequestFailure}. */
-    <T> Object callDataService(SimulatedNode coordinator, BiConsumer<DataService, RequestCallback<T>> request) {
+    public <T> Object callDataService(SimulatedNode coordinator, BiConsumer<DataService, RequestCallback<T>> request) {
         var outcome = new CompletableFuture<Object>();
         var callback = new RequestCallback<T>() {
             @Override
@@ -307,5 +310,15 @@ final class Scenario {
 
     private static List<Integer> getValues(List<Atom> atoms) {
         return atoms.stream().map(Atom::value).toList();
+    }
+
+    public CqlClient connectClient(int nodeIndex) {
+        return new FrontEnds(cluster).connect(getNode(nodeIndex), 0, FrontEnds.ADMINISTRATOR);
+    }
+
+    public List<Integer> executeStatement(CqlClient client, String statement) {
+        CqlResponse response = simulation.await(client.execute(ConsistencyLevel.QUORUM, statement));
+        assertThat(response.message()).as(statement).isEmpty();
+        return response.values();
     }
 }

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.convergence.TestShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.storage.RetentionPolicy;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package dev.tutti.replication.convergence.round;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.StartKind;
-import dev.tutti.core.simulation.Simulation;
 import dev.tutti.replication.convergence.TestShard;
 import dev.tutti.replication.convergence.state.WriteSums;
+import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -1,0 +1,54 @@
+package dev.tutti.simulator.scenario.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.junit.ExpectedFailure;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The open bugs of joins that README.md lists. Each test asserts the correct behavior. */
+class JoinKnownIssuesTest {
+    private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
+
+    @Test
+    @ExpectedFailure("QUORUM writes beside three responsive replicas")
+    void acknowledgesQuorumWritesWhileTwoJoinersAreSlow() {
+        var scenario = new Scenario(1, 3, 3);
+        // The joiners take no write before a round, so only their pulls are dropped.
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().equals("pull.open"));
+        List<SimulatedNode> joiners = Stream.of(0, 1, 2)
+                .map(index -> scenario.cluster.addNode(scenario.getNode(index).getRack()))
+                .toList();
+        joiners.forEach(SimulatedNode::start);
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(writeKeysAtQuorum(scenario)).as("writes before the pause").containsOnly(Outcome.ACKNOWLEDGED);
+
+        joiners.forEach(joiner -> joiner.getProcess().pause());
+
+        assertThat(scenario.cluster.getKeyspace().replicaSets().streamValues())
+                .as("replica sets whose current replicas are the three responsive nodes")
+                .allSatisfy(replicas -> assertThat(replicas.current()).containsOnly(1, 2, 3));
+        assertThat(writeKeysAtQuorum(scenario))
+                .as("QUORUM writes beside three responsive replicas")
+                .containsOnly(Outcome.ACKNOWLEDGED);
+    }
+
+    private static List<Outcome> writeKeysAtQuorum(Scenario scenario) {
+        return IntStream.range(0, 16)
+                .mapToObj(index -> scenario.write(
+                        scenario.getNode(0),
+                        ConsistencyLevel.QUORUM,
+                        scenario.createKey(index),
+                        scenario.createDelete(0)))
+                .toList();
+    }
+}

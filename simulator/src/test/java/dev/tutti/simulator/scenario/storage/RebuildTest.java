@@ -1,0 +1,91 @@
+package dev.tutti.simulator.scenario.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.scenario.Scenario;
+import dev.tutti.testkit.simulation.SimulatedNetwork;
+import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A rebuild without a restart, which keeps the totals of the writes that the damage took. */
+class RebuildTest {
+    /** Long enough for the rebuild's first pulls, and shorter than the seal margin. */
+    private static final Duration WRITE_DELAY = Duration.ofMillis(500);
+
+    private final Scenario scenario = new Scenario(1, 3, 3);
+    private final SimulatedNetwork network = scenario.simulation.getNetwork();
+    private final List<Message> heldWrites = new ArrayList<>();
+
+    @Test
+    void recoversLostWriteThatPeersAdmitAfterFirstPulls() {
+        SimulatedNode damaged = scenario.getNode(0);
+        PartitionKey key = scenario.createKey(0);
+        network.setDropFilter(message ->
+                message.type() == MessageType.WRITE_REQUEST && !message.isLocal() && heldWrites.add(message));
+        scenario.write(damaged, ConsistencyLevel.ONE, key, scenario.createValue(0, 1));
+
+        scenario.damageAllRows(damaged);
+        scenario.simulation.runFor(WRITE_DELAY);
+        heldWrites.forEach(network::deliver);
+        scenario.converge();
+
+        assertThat(scenario.countRebuiltRanges(damaged)).isPositive();
+        scenario.requireAllCopies(key, 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsIntactRowsUntilTheOnlySourceHasReadItsCopy(boolean isSourceDamaged) throws IOException {
+        var twoCopies = new Scenario(1, 2, 2);
+        List<SimulatedNode> nodes = twoCopies.cluster.getNodes();
+        SimulatedNode rebuilding = nodes.getFirst();
+        SimulatedNode source = nodes.getLast();
+        PartitionKey key = twoCopies.createKey(0);
+        twoCopies.writeToAll(key, twoCopies.createValue(0, 1));
+        nodes.forEach(twoCopies::flush);
+        List<Path> intactFiles = listSortedFiles(rebuilding);
+        twoCopies.writeToAll(twoCopies.createKey(1, 1), twoCopies.createValue(0, 2));
+        twoCopies.flush(rebuilding);
+        twoCopies.converge();
+
+        if (isSourceDamaged) {
+            listSortedFiles(source)
+                    .forEach(file -> source.getMachine().getDisk().flipBit(file, 0));
+        }
+        Path lostFile = listSortedFiles(rebuilding).stream()
+                .filter(file -> !intactFiles.contains(file))
+                .findFirst()
+                .orElseThrow();
+        rebuilding.getProcess().getFileSystem().delete(lostFile);
+        rebuilding.getProcess().getFileSystem().syncDirectory(lostFile.resolveSibling(""));
+        rebuilding.getMachine().losePower();
+        rebuilding.start();
+        twoCopies.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(twoCopies.countRebuiltRanges(rebuilding)).isPositive();
+        if (isSourceDamaged) {
+            nodes.forEach(node -> twoCopies.simulation.await(node.call(DataNode::overrideReadReadiness)));
+        }
+        twoCopies.converge();
+        nodes.forEach(node -> twoCopies.simulation.await(node.call(dataNode -> dataNode.repair(true))));
+
+        twoCopies.requireAllCopies(key, 1);
+    }
+
+    private static List<Path> listSortedFiles(SimulatedNode node) {
+        return node.getMachine().getDisk().listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .toList();
+    }
+}

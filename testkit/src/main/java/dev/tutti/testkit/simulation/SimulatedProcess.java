@@ -1,0 +1,151 @@
+package dev.tutti.testkit.simulation;
+
+import dev.tutti.core.memory.MemoryBudget;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.core.runtime.Transport;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** One start of a node. Once it has ended, none of its tasks runs and none of its futures completes. */
+public final class SimulatedProcess {
+    public static final long DEFAULT_MEMORY_BUDGET_BYTES = 128 << 20;
+
+    private final Simulation simulation;
+    private final SimulatedMachine machine;
+    private final FileSystem fileSystem;
+    private final Map<Integer, SimulatedEventLoop> loops = new TreeMap<>();
+    private final Map<Integer, SimulatedTransport> transports = new TreeMap<>();
+    private MemoryBudget memoryBudget = new MemoryBudget(DEFAULT_MEMORY_BUDGET_BYTES, 1);
+    private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+    private final List<Runnable> exitListeners = new ArrayList<>();
+    private Consumer<Throwable> failureHandler;
+    private boolean isRunning = true;
+    private boolean isPaused;
+    private long maxDiskLatencyNanos = 1_000_000;
+    private long diskStallEndNanos = Long.MIN_VALUE;
+
+    SimulatedProcess(Simulation simulation, SimulatedMachine machine) {
+        this.simulation = simulation;
+        this.machine = machine;
+        fileSystem = machine.getDisk().mount();
+        failureHandler = failure -> {
+            throw new AssertionError("a task threw at " + machine.getAddress(), failure);
+        };
+    }
+
+    /** Returns the loop of a shard index or of {@link Endpoint#CONTROL_SHARD}, creating it on first use. */
+    public EventLoop getLoop(int shard) {
+        return loops.computeIfAbsent(shard, _ -> new SimulatedEventLoop(simulation, this, machine.getClock()));
+    }
+
+    /** Returns the loop of the write-ahead log, which has no transport. */
+    public EventLoop getLogLoop() {
+        return getLoop(Integer.MAX_VALUE);
+    }
+
+    /** Returns the transport of a loop, which listens from its first use. */
+    public Transport getTransport(int shard) {
+        return transports.computeIfAbsent(
+                shard, _ -> simulation.getNetwork().bind(new Endpoint(machine.getAddress(), shard), this));
+    }
+
+    /** Applies to the loops that are created afterwards. */
+    public void setMemoryBudgetBytes(long capacityBytes) {
+        memoryBudget = new MemoryBudget(capacityBytes, 1);
+    }
+
+    MemoryBudget getMemoryBudget() {
+        return memoryBudget;
+    }
+
+    public FileSystem getFileSystem() {
+        return fileSystem;
+    }
+
+    public boolean isRunning() {
+        return isRunning;
+    }
+
+    /** Sets what happens after a task has thrown and the process has been killed. By default the test fails. */
+    public void setFailureHandler(Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+    }
+
+    public void addExitListener(Runnable listener) {
+        exitListeners.add(listener);
+    }
+
+    /** Sets the longest time that a blocking task takes. */
+    public void setMaxDiskLatencyNanos(long maxDiskLatencyNanos) {
+        this.maxDiskLatencyNanos = maxDiskLatencyNanos;
+    }
+
+    /** Lets no blocking task that is submitted from now on start within durationNanos. */
+    public void stallDisk(long durationNanos) {
+        diskStallEndNanos = simulation.getNowNanos() + durationNanos;
+    }
+
+    long getDiskStallEndNanos() {
+        return diskStallEndNanos;
+    }
+
+    long getMaxDiskLatencyNanos() {
+        return maxDiskLatencyNanos;
+    }
+
+    /** Defers all tasks, blocking ones too, as SIGSTOP does. */
+    public void pause() {
+        isPaused = true;
+    }
+
+    /** Returns whether the process is paused or its disk is stalled. */
+    public boolean isStalled() {
+        return isPaused || simulation.getNowNanos() < diskStallEndNanos;
+    }
+
+    public void resume() {
+        isPaused = false;
+        while (!isPaused && !deferredTasks.isEmpty()) {
+            runTask(deferredTasks.remove());
+        }
+    }
+
+    /** Runs task now as a part of this process, defers it during a pause, or drops it after the end. */
+    public void runTask(Runnable task) {
+        if (!isRunning) {
+            return;
+        }
+        if (isPaused) {
+            deferredTasks.add(task);
+            return;
+        }
+        String previousAddress = simulation.switchTo(machine.getAddress());
+        try {
+            task.run();
+        } catch (RuntimeException | ProcessEndedError failure) {
+            // A failure after the end is only the unwinding of a task that a power loss interrupted.
+            if (isRunning) {
+                machine.killProcess();
+                failureHandler.accept(failure);
+            }
+        } finally {
+            simulation.switchTo(previousAddress);
+        }
+    }
+
+    void end(boolean shouldCloseConnections) {
+        if (isRunning) {
+            isRunning = false;
+            deferredTasks.clear();
+            transports.values().forEach(transport -> transport.close(shouldCloseConnections));
+            exitListeners.forEach(Runnable::run);
+        }
+    }
+}
