@@ -1,6 +1,6 @@
 package dev.tutti.cluster;
 
-import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
-import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -37,9 +37,7 @@ public final class RemoveNodeCommand extends DepartureCommand {
 
     /** Returns whether the process at the node's address reports another identity, as one of another cluster does. */
     private static boolean isOtherMember(AdminEndpoint.Readiness readiness, MemberStatus node) {
-        return readiness.hostId() != null
-                && node.hostId() != null
-                && !readiness.hostId().equals(node.hostId());
+        return !readiness.hostId().equals(node.hostId());
     }
 
     /**

@@ -75,7 +75,7 @@ public final class RestoreCommand extends TransferCommand {
         }
         try (var nodes = new NodeClients(this::createClient)) {
             ClusterStatus status = client.call(AdminEndpoint.STATUS);
-            Coordinators coordinators = Coordinators.find(nodes, status);
+            Coordinators coordinators = Coordinators.find(status);
             List<String> addresses = listServingNodes(status, coordinators);
             Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
             Catalog selected = selectKeyspaces(snapshot.catalog());
@@ -110,7 +110,6 @@ public final class RestoreCommand extends TransferCommand {
         List<String> addresses = status.nodes().stream()
                 .filter(Statuses::isHealthy)
                 .map(MemberStatus::address)
-                .filter(coordinators.addresses()::contains)
                 .toList();
         return addresses.isEmpty() ? coordinators.addresses().subList(0, 1) : addresses;
     }

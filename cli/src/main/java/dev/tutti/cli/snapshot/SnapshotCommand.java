@@ -46,7 +46,7 @@ public final class SnapshotCommand extends TransferCommand {
         SnapshotDirectory target = getDirectory();
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
-            Coordinators coordinators = Coordinators.find(nodes, client.call(AdminEndpoint.STATUS));
+            Coordinators coordinators = Coordinators.find(client.call(AdminEndpoint.STATUS));
             Source source = nodes.call(
                     coordinators.addresses().getFirst(),
                     AdminEndpoint.SNAPSHOT_SOURCE,

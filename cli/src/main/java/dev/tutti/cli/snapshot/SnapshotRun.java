@@ -55,7 +55,7 @@ final class SnapshotRun {
     private static final Duration FILTERED_CAPTURE_TIMEOUT = Duration.ofMinutes(45);
 
     private final Coordinators coordinators;
-    private final MixedRelease mixedRelease;
+
     private final NodeClients nodes;
     private final SnapshotDirectory directory;
     private final @Nullable BaseSnapshot base;
@@ -77,7 +77,7 @@ final class SnapshotRun {
             Manifest manifest,
             PrintWriter output) {
         this.coordinators = coordinators;
-        mixedRelease = new MixedRelease(nodes, directory);
+
         this.nodes = nodes;
         this.directory = directory;
         this.base = base;
@@ -98,18 +98,10 @@ final class SnapshotRun {
                     .build()) {
                 recordParts(callAll(manifest.parts(), Part::address, part -> copyPart(part, progress)));
             }
-            if (mixedRelease.hasOldCopier() && manifest.listMissingRanges().isEmpty()) {
-                recordParts(callAll(manifest.parts(), Part::address, part -> {
-                    mixedRelease.verifyPart(part.name());
-                    return List.of(part);
-                }));
-            }
         } while (!manifest.listMissingRanges().isEmpty());
         recordLatestSchema();
         deleteUnusedFiles();
-        if (!manifest.keyspaceNames().isEmpty()) {
-            excludeOtherTables();
-        }
+
         requireAllFiles();
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
         Manifest.syncDirectory(directory.root());
@@ -118,16 +110,9 @@ final class SnapshotRun {
 
     private void captureMissingRanges() throws IOException {
         long startNanos = System.nanoTime();
-        List<KeyspaceRanges> missingRanges = manifest.listMissingRanges();
-        Plan plan = createPlan(missingRanges);
+        Plan plan = createPlan(manifest.listMissingRanges());
         List<Part> captured =
                 callAll(plan.assignments(), Assignment::address, assignment -> captureRanges(assignment, plan.epoch()));
-        if (coordinators.mayBeMixed()) {
-            // A plan fails if a column was dropped, which a capture by b18cc03 does not check.
-            var _ = createPlan(missingRanges.stream()
-                    .map(ranges -> new KeyspaceRanges(ranges.keyspace(), new byte[0]))
-                    .toList());
-        }
         recordParts(Stream.concat(manifest.parts().stream(), captured.stream()).toList());
         if (!captured.isEmpty()) {
             output.printf(
@@ -142,9 +127,6 @@ final class SnapshotRun {
     }
 
     private List<Part> captureRanges(Assignment assignment, ConfirmedEpoch epoch) {
-        if (coordinators.mayBeMixed()) {
-            mixedRelease.waitForEpoch(assignment.address(), epoch.epoch());
-        }
         boolean excludesOtherTables = !manifest.keyspaceNames().isEmpty();
         var request = new CaptureRequest(
                 directory.root().toString(),
@@ -158,18 +140,6 @@ final class SnapshotRun {
                         request,
                         excludesOtherTables ? FILTERED_CAPTURE_TIMEOUT : CALL_TIMEOUT)
                 .parts();
-    }
-
-    /** Changes only parts that b18cc03 captured, perhaps for an earlier command. */
-    private void excludeOtherTables() throws IOException {
-        requireAllFiles();
-        var parts = new ArrayList<Part>();
-        for (Part part : manifest.parts()) {
-            parts.add(mixedRelease.excludeOtherTables(
-                    part, manifest.source().catalog().tables()));
-        }
-        recordParts(parts);
-        deleteUnusedFiles();
     }
 
     /** The parts may have fields that were added, and lack tombstones that were purged, after the snapshot began. */
@@ -224,11 +194,7 @@ final class SnapshotRun {
     private List<Part> copyPart(Part part, ProgressBar progress) {
         boolean isComplete = verifiedPartNames.contains(part.name());
         if (base != null && !isComplete) {
-            base.linkFiles(
-                    part.fileNames().stream()
-                            .filter(name -> !mixedRelease.wasUnusable(name))
-                            .toList(),
-                    directory);
+            base.linkFiles(part.fileNames(), directory);
         }
         boolean wasSaved = Files.exists(directory.getPart(part.name()));
         CopyPosition position = CopyPosition.START;
@@ -237,7 +203,7 @@ final class SnapshotRun {
         for (int failureCount = 0; !isComplete; ) {
             try {
                 var request = new CopyRequest(directory.root().toString(), part.name(), position);
-                CopyProgress step = mixedRelease.copyStep(address, request);
+                CopyProgress step = nodes.call(address, AdminEndpoint.COPY_SNAPSHOT, request, CALL_TIMEOUT);
                 position = step.position();
                 copiedBytes.addAndGet(step.copiedBytes());
                 partBytes += step.copiedBytes();

@@ -2,9 +2,7 @@ package dev.tutti.cluster.change;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Credentials;
-import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
-import dev.tutti.cluster.metadata.Schema;
 import dev.tutti.cluster.metadata.Truncation;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -94,22 +92,6 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
         return Stream.concat(Stream.of("keyspace", keyspace), Stream.of(names)).toList();
     }
 
-    /**
-     * Returns the pending changes of latest that cover one of the paths. A cluster that cannot record them yet is
-     * assumed to have one if mayVoid.
-     *
-     * @param planned the metadata from before the change was proposed
-     */
-    public List<PendingChange> findPendingChanges(ClusterMetadata planned, ClusterMetadata latest) {
-        if (mayVoid && planned.getProtocolVersion() < Schema.PENDING_CHANGES_VERSION) {
-            KeyspaceMetadata known = keyspace == null ? null : planned.getKeyspace(keyspace);
-            List<List<Integer>> groups = (known == null ? planned.getKeyspaces() : List.of(known))
-                    .stream().flatMap(each -> each.listReplicaGroups().stream()).toList();
-            return List.of(new PendingChange(paths.getFirst(), latest.getEpoch(), groups));
-        }
-        return findRecordedChanges(latest);
-    }
-
     /** Identifies the objects by their names, because a repeat of a change would affect those that were created since. */
     UUID computeUuid() {
         return UUID.nameUUIDFromBytes(paths.toString().getBytes(StandardCharsets.UTF_8));
@@ -129,7 +111,7 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
     }
 
     /** Returns the pending changes that latest records for one of the paths. */
-    public List<PendingChange> findRecordedChanges(ClusterMetadata latest) {
+    public List<PendingChange> findPendingChanges(ClusterMetadata latest) {
         return latest.getSnapshot().schema().pendingChanges().stream()
                 .filter(pending -> paths.stream().anyMatch(pending::coversPath))
                 .toList();

@@ -13,6 +13,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.metadata.Truncation;
 import dev.tutti.cluster.metadata.TypeMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +23,6 @@ import java.util.TreeMap;
 /** The mutable content of the epoch being built. An editor validates a change before it modifies anything. */
 final class Draft {
     private static final int MAX_PENDING_CHANGE_COUNT = 1024;
-    private static final int ENCODED_REPEATS_PROTOCOL_VERSION = 4;
 
     final MetadataSnapshot base;
     final ClusterIdentity identity;
@@ -83,9 +83,10 @@ final class Draft {
         return node.incarnationEpoch() < epoch && Collections.binarySearch(downNodeIds, node.id()) >= 0;
     }
 
-    /** Returns whether all members know the components that hold pendingChanges and recentTruncations. */
-    boolean recordsPendingChanges() {
-        return NodeInfo.findCommonProtocolVersion(base.topology().nodes()) >= Schema.PENDING_CHANGES_VERSION;
+    /** Returns whether all members at the start of this epoch know feature, and so apply an entry that uses it alike. */
+    boolean isEnabled(ClusterFeature feature) {
+        return feature.isEnabledAt(
+                NodeInfo.findCommonProtocolVersion(base.topology().nodes()));
     }
 
     /** Records that change, which has been validated, voids writes or removes a right. */
@@ -94,9 +95,7 @@ final class Draft {
     }
 
     void addPendingChange(List<String> path, List<List<Integer>> replicaGroups) {
-        if (!recordsPendingChanges()) {
-            return;
-        }
+
         PendingChange added = pendingChanges.stream()
                 .filter(pending -> pending.path().equals(path))
                 .reduce(new PendingChange(path, epoch, replicaGroups), PendingChange::mergeWith);
@@ -110,9 +109,6 @@ final class Draft {
 
     /** Shards fill their interleaved ranges at different rates, so a move splits a run into up to one per range. */
     private List<KeyspaceMetadata> listKeyspaces() {
-        if (NodeInfo.findCommonProtocolVersion(base.topology().nodes()) < ENCODED_REPEATS_PROTOCOL_VERSION) {
-            return List.copyOf(keyspaces.values());
-        }
         return keyspaces.values().stream()
                 .map(keyspace -> keyspace.withReplicaSets(keyspace.replicaSets().withEncodedRepeats()))
                 .toList();

@@ -2,7 +2,7 @@ package dev.tutti.cluster.change;
 
 import java.util.List;
 
-/** Adds or removes a {@link dev.tutti.cluster.metadata.ChangeIntent}. Needs protocol version 4. */
+/** Adds or removes a {@link dev.tutti.cluster.metadata.ChangeIntent}.  */
 public sealed interface IntentChange extends MetadataChange {
     record BeginIntent(long id, int ownerId, List<List<String>> paths) implements IntentChange {}
 

@@ -27,8 +27,6 @@ import java.util.function.Predicate;
 
 /** Applies ring changes to a draft's members and fill reports. {@link RingReconciler} derives the placement. */
 final class MembershipEditor {
-    private static final int CANCELLATION_PROTOCOL_VERSION = 4;
-    private static final int SHARED_VERSION_PROTOCOL_VERSION = 4;
 
     private final Draft draft;
 
@@ -201,9 +199,7 @@ final class MembershipEditor {
         if (!isLeaving) {
             requireEnoughNodesWithout(node);
         }
-        // Members of an earlier version apply the same entries, and must get the same result.
-        boolean isRecorded = NodeInfo.findCommonProtocolVersion(draft.nodes.values()) >= CANCELLATION_PROTOCOL_VERSION;
-        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING, isRecorded));
+        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING, true));
     }
 
     private void requireEnoughNodesWithout(NodeInfo departing) {
@@ -247,14 +243,11 @@ final class MembershipEditor {
 
     private void recordFills(int nodeId, List<FilledRange> ranges) {
         // The ranges of one move get one version in whichever epochs they complete, so that their runs merge again.
-        boolean sharesVersion =
-                NodeInfo.findCommonProtocolVersion(draft.nodes.values()) >= SHARED_VERSION_PROTOCOL_VERSION;
         draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .combine(
                         markFilledRanges(keyspace, ranges),
-                        (replicas, isFilled) -> isFilled
-                                ? replicas.withFilled(nodeId, sharesVersion ? replicas.version() + 1 : draft.epoch)
-                                : replicas)));
+                        (replicas, isFilled) ->
+                                isFilled ? replicas.withFilled(nodeId, replicas.version() + 1) : replicas)));
     }
 
     /** A report for another version of a range's replica set does not count. */

@@ -2,7 +2,7 @@ package dev.tutti.cluster.change;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.List;
 
 /** A change of membership or placement. Once decided, it proceeds without its proposer. */
@@ -18,7 +18,7 @@ public sealed interface RingChange extends MetadataChange {
                 throw new IllegalArgumentException(
                         "shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
             }
-            protocolVersion = Math.max(protocolVersion, ProtocolVersions.FIRST_NEGOTIATED);
+            protocolVersion = ProtocolVersions.migrateStoredVersion(protocolVersion);
         }
 
         public Candidate(String address, String rack, int shardCount, long diskId) {

@@ -10,7 +10,7 @@ public sealed interface RoleChange extends MetadataChange {
 
     record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
 
-    /** Creates a role and its grants in one epoch. It needs protocol version 4. */
+    /** Creates a role and its grants in one epoch.  */
     record CreateRoleWithRights(CreateRole creation, List<Role.Grant> grants) implements RoleChange {
         @Override
         public String role() {

@@ -102,8 +102,7 @@ public sealed interface SchemaChange extends MetadataChange
     }
 
     /**
-     * Makes a restored table refuse or hide the writes that its original did. Repeating it changes nothing. It needs
-     * protocol version 4.
+     * Makes a restored table refuse or hide the writes that its original did. Repeating it changes nothing.
      *
      * @param timestampFloorMicros see {@link dev.tutti.cluster.metadata.GracePolicy}
      */
@@ -112,7 +111,6 @@ public sealed interface SchemaChange extends MetadataChange
 
     /**
      * Restarts the age of each table that was created or truncated by clocks that were ahead. NOT_FOUND if there is none.
-     * It needs protocol version 4.
      */
     record CorrectCreationTimes() implements SchemaChange {}
 

@@ -143,7 +143,7 @@ final class SchemaEditor {
 
     /** A driver may repeat a request whose connection broke, which would delete the rows written since the first. */
     private void recordTruncation(SchemaChange change, @Nullable Long clientTimestamp, String effect) {
-        if (clientTimestamp == null || !draft.recordsPendingChanges()) {
+        if (clientTimestamp == null) {
             return;
         }
         UUID uuid = ChangeScope.of(change).computeUuid();

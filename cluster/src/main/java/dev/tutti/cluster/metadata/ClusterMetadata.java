@@ -2,6 +2,7 @@ package dev.tutti.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Shards;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.ArrayList;
@@ -121,6 +122,10 @@ public final class ClusterMetadata {
      */
     public int getProtocolVersion() {
         return protocolVersion;
+    }
+
+    public boolean isEnabled(ClusterFeature feature) {
+        return feature.isEnabledAt(protocolVersion);
     }
 
     public List<Integer> getAcceptorIds() {

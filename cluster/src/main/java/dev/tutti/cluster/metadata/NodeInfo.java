@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.Collection;
 import java.util.UUID;
 
@@ -27,7 +28,7 @@ public record NodeInfo(
         boolean isMoveCancelled) {
 
     public NodeInfo {
-        protocolVersion = Math.max(protocolVersion, ProtocolVersions.FIRST_NEGOTIATED);
+        protocolVersion = ProtocolVersions.migrateStoredVersion(protocolVersion);
     }
 
     public boolean runsAt(String actualAddress, int actualShardCount) {

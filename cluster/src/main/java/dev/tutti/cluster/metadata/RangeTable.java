@@ -98,8 +98,8 @@ public final class RangeTable<T> {
     }
 
     /**
-     * Returns this table in a form that serializes equal values once even if they are not adjacent. It needs protocol
-     * version 4, and values that define equals.
+     * Returns this table in a form that serializes equal values once even if they are not adjacent. It needs
+     * values that define equals.
      */
     public RangeTable<T> withEncodedRepeats() {
         return new RangeTable<>(runs, values, true);

@@ -8,7 +8,7 @@ import java.util.Objects;
  * The keyspaces and tables, each ascending by id, and the user-defined types.
  *
  * @param modificationEpoch the epoch of the last schema statement
- * @param pendingChanges those of roles too; empty below protocol version 4, like recentTruncations and intents
+ * @param pendingChanges those of roles too
  */
 public record Schema(
         List<KeyspaceMetadata> keyspaces,
@@ -20,9 +20,6 @@ public record Schema(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<PendingChange> pendingChanges,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Truncation> recentTruncations,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ChangeIntent> intents) {
-    /** The first protocol version at which pendingChanges, recentTruncations and intents are recorded. */
-    public static final int PENDING_CHANGES_VERSION = 4;
-
     public Schema {
         // Metadata from before user-defined types lacks this component.
         types = Objects.requireNonNullElse(types, List.of());

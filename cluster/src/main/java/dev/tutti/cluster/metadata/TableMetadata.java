@@ -50,6 +50,10 @@ public record TableMetadata(
                 id, uuid, keyspaceId, name, columns, droppedColumnIds, columnDrops, options, gracePolicy, epoch);
     }
 
+    public RestoreState getRestoreState() {
+        return RestoreState.parseComment(options.comment());
+    }
+
     /** Returns the last drop of a column of this name. */
     public Optional<ColumnDrop> findDrop(String columnName) {
         return columnDrops.stream()

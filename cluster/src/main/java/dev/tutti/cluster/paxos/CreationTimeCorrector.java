@@ -10,7 +10,7 @@ import java.util.function.IntPredicate;
  * the control loop.
  */
 public final class CreationTimeCorrector {
-    private static final int MIN_PROTOCOL_VERSION = 4;
+
     private static final double CHECK_INTERVALS = 5;
 
     private final MemberContext context;
@@ -36,7 +36,6 @@ public final class CreationTimeCorrector {
                 .limit(1)
                 .anyMatch(nodeId -> nodeId == context.localNodeId());
         if (isResponsible
-                && metadata.getProtocolVersion() >= MIN_PROTOCOL_VERSION
                 && metadata.getTables().stream()
                         .anyMatch(table -> table.gracePolicy().isCreatedInFuture(wallMicros))
                 && proposer.isWallTimeTrusted(wallMicros)) {

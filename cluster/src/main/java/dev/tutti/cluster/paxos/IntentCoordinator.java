@@ -172,7 +172,7 @@ public final class IntentCoordinator {
         ChangeScope scope = ChangeScope.of(change);
         long minWallMicros = context.loop().getClock().getWallMicros()
                 - TimeUnit.NANOSECONDS.toMicros(context.toNanos(MAX_DELAY_INTERVALS));
-        if (scope.findRecordedChanges(planned).isEmpty()
+        if (scope.findPendingChanges(planned).isEmpty()
                 && scope.streamTruncations(planned).allMatch(truncation -> truncation.wallMicros() < minWallMicros)) {
             return CompletableFuture.completedFuture(false);
         }

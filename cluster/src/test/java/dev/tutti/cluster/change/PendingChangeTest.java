@@ -4,14 +4,12 @@ import static dev.tutti.cluster.TestMetadata.apply;
 import static dev.tutti.cluster.TestMetadata.createCluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createTable;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.log.MetadataLog;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
-import dev.tutti.cluster.metadata.Schema;
 import dev.tutti.core.bytes.Cbor;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -77,22 +75,7 @@ class PendingChangeTest {
                 .hasSize(1);
     }
 
-    @Test
-    void encodesNothingNewButHoldsBackEveryDropBeforeAllMembersAreUpgraded() {
-        var oldNode = new RingChange.Candidate("old", "rack0", 1, 1, Schema.PENDING_CHANGES_VERSION - 1);
-        ClusterMetadata old = apply(
-                MetadataEditor.found(base.getIdentity(), oldNode),
-                createKeyspace("music", 1),
-                createTable("music", "likes"),
-                TRUNCATION,
-                DROP_TABLE);
-
-        assertThat(new String(Cbor.encode(old.getSnapshot()), ISO_8859_1))
-                .doesNotContain("pendingChanges", "recentTruncations");
-        assertThat(findPendingChanges(old, DROP_TABLE)).hasSize(1);
-    }
-
     private static List<PendingChange> findPendingChanges(ClusterMetadata metadata, MetadataChange change) {
-        return ChangeScope.of(change).findPendingChanges(metadata, metadata);
+        return ChangeScope.of(change).findPendingChanges(metadata);
     }
 }

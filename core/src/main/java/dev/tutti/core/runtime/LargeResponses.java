@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * response and reports {@link #FAILURE_REASON}, on which the caller fetches it in parts. Confined to one event loop.
  */
 final class LargeResponses {
-    /** Part of the protocol. A caller of protocol version 3 takes it for an ordinary failure. */
+    /** Part of the protocol.  */
     static final String FAILURE_REASON = "the response exceeds the message limit and must be fetched in parts";
 
     private static final int PART_BYTES = 1 << 20;

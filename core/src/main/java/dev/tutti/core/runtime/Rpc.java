@@ -99,7 +99,7 @@ public final class Rpc {
     private void answerRequest(
             Endpoint sender, long callId, @Nullable Registration<?, ?> registration, ByteReader payload) {
         CompletableFuture<?> response = registration == null
-                ? CompletableFuture.failedFuture(new RpcException(RpcException.UNKNOWN_METHOD_REASON))
+                ? CompletableFuture.failedFuture(new RpcException("the method is not being served"))
                 : registration.invoke(sender, payload);
         loop.requireSuccess(response.handleAsync(
                 (value, failure) -> {

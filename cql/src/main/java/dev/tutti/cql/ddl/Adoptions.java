@@ -38,7 +38,7 @@ final class Adoptions {
     static void checkMembers(Request request, MetadataChange change, Runnable continuation) {
         ClusterMetadata planned = request.getPlannedMetadata();
         boolean isPending = !ChangeScope.of(change)
-                .findPendingChanges(planned, MetadataEditor.previewChange(planned, change, request.readWallMicros()))
+                .findPendingChanges(MetadataEditor.previewChange(planned, change, request.readWallMicros()))
                 .isEmpty();
         boolean isRequested = isAtAll(request)
                 && (isPending || !selectAffectedKeyspaces(change, planned).isEmpty());
@@ -80,7 +80,7 @@ final class Adoptions {
                 .filter(intent -> intent.coversAnyPath(scope.paths()))
                 .toList();
         request.continueAfter(cluster.waitUntilIntentsEnd(intents), haveEnded -> {
-            if (haveEnded && scope.findRecordedChanges(cluster.getMetadata()).isEmpty()) {
+            if (haveEnded && scope.findPendingChanges(cluster.getMetadata()).isEmpty()) {
                 throw refusal;
             }
             throw createTimeout(
@@ -113,7 +113,7 @@ final class Adoptions {
     static void waitUntilInForce(
             Request request, MetadataChange change, ClusterMetadata latest, boolean isApplied, Runnable continuation) {
         ChangeScope scope = ChangeScope.of(change);
-        List<PendingChange> pendingChanges = scope.findPendingChanges(request.getPlannedMetadata(), latest);
+        List<PendingChange> pendingChanges = scope.findPendingChanges(latest);
         List<KeyspaceMetadata> keyspaces = isApplied ? selectAffectedKeyspaces(change, latest) : List.of();
         boolean isPending = !pendingChanges.isEmpty();
         if (!isPending && keyspaces.isEmpty()) {

@@ -1,11 +1,10 @@
 package dev.tutti.cql.ddl;
 
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cql.parser.CqlParser.PropertyContext;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.snapshot.DeferredDeletions;
-import dev.tutti.replication.snapshot.RestoreMarker;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -59,7 +58,7 @@ record TableOptionChanges(
         if (comment != null && comment.length() > MAX_COMMENT_LENGTH) {
             throw CqlException.limitExceeded("Comment length", comment.length(), MAX_COMMENT_LENGTH);
         }
-        if (comment != null && RestoreMarker.isMarker(comment)) {
+        if (comment != null && RestoreState.parseComment(comment).isIncomplete()) {
             throw CqlException.invalid("comment = '" + comment + "' marks an incomplete restore, and only tutti restore"
                     + " may set it. Use another comment, and check gc_grace_seconds, which a restore raises");
         }
@@ -69,7 +68,7 @@ record TableOptionChanges(
                 findSeconds(properties, "gc_grace_seconds", Integer.MAX_VALUE),
                 findSeconds(properties, "default_time_to_live", Table.MAX_TTL_SECONDS),
                 // A statement from DESCRIBE may have the suffix, which applies only to that table.
-                comment == null ? null : DeferredDeletions.removeSuffix(comment),
+                comment == null ? null : RestoreState.removeDeletions(comment),
                 properties.findBoolean("import_mode"),
                 ignored.isEmpty() ? List.of() : List.of("Tutti ignores the storage-tuning options " + ignored));
     }
@@ -96,19 +95,18 @@ record TableOptionChanges(
     String getStoredComment(@Nullable Table table) {
         return comment == null || table == null
                 ? comment
-                : DeferredDeletions.parseComment(table.getMetadata().options().comment())
-                        .appendSuffix(comment);
+                : table.getMetadata().getRestoreState().appendDeletions(comment);
     }
 
     /** A restore keeps its progress in the comment, needs its own grace period, and sets these options when it completes. */
     void checkNotRestoring(@Nullable Table table) {
         if (table != null
-                && RestoreMarker.isMarker(table.getMetadata().options().comment())
+                && table.getMetadata().getRestoreState().isIncomplete()
                 && (comment != null || gcGraceSeconds != null || isInImportMode != null)
-                && !RestoreMarker.ABANDONED_COMMENT.equals(comment)) {
+                && !RestoreState.ABANDONED_COMMENT.equals(comment)) {
             throw CqlException.invalid("Table " + table + " is being restored, so its comment, gc_grace_seconds and"
                     + " import_mode cannot change. Complete the restore, or end it for good with comment = '"
-                    + RestoreMarker.ABANDONED_COMMENT + "'");
+                    + RestoreState.ABANDONED_COMMENT + "'");
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.RowCursor;
@@ -8,7 +9,6 @@ import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.snapshot.DeferredDeletions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +26,15 @@ final class ColumnDropFilter {
     private final Map<Integer, Drop> dropsByColumnId;
     private final long latestDropMicros;
 
-    ColumnDropFilter(Table table, List<CellOperation> operations, DeferredDeletions deferredDeletions) {
+    ColumnDropFilter(Table table, List<CellOperation> operations) {
+        RestoreState restoreState = table.getMetadata().getRestoreState();
         dropsByColumnId = operations.stream()
                 .map(CellOperation::column)
                 .distinct()
                 .flatMap(column -> table
                         .getMetadata()
                         .findDrop(column.name())
-                        .or(() -> deferredDeletions.findDrop(column.name()))
+                        .or(() -> restoreState.findDrop(column.name()))
                         .map(times -> new Drop(column, times))
                         .stream())
                 .collect(Collectors.toMap(drop -> drop.column().id(), drop -> drop));

@@ -27,9 +27,6 @@ final class ExactClustering {
     /** Bounds the expired cells that a row with short TTLs gathers within the grace period. */
     private static final long MIN_EXPIRY_STEP_SECONDS = 64;
 
-    /** Release b18cc03 writes no such cells for tuples, and can miss a row that has them. */
-    private static final int TUPLE_CELL_PROTOCOL_VERSION = 4;
-
     private final Table table;
     private final List<Column> lossyColumns;
 
@@ -55,9 +52,7 @@ final class ExactClustering {
         cursor.next();
         for (Column column : lossyColumns) {
             byte[] value = values[column.position()];
-            if (column.type().isReproducible(value)
-                    || (!column.type().hasLossyOrder()
-                            && request.getPlannedMetadata().getProtocolVersion() < TUPLE_CELL_PROTOCOL_VERSION)) {
+            if (column.type().isReproducible(value)) {
                 continue;
             }
             long byteCount = 0;

@@ -16,7 +16,6 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.snapshot.DeferredDeletions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -72,10 +71,8 @@ public final class ModificationPlan implements Plan {
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
         exactClustering = new ExactClustering(table);
-        var deferredDeletions =
-                DeferredDeletions.parseComment(table.getMetadata().options().comment());
-        dropFilter = new ColumnDropFilter(table, operations, deferredDeletions);
-        restoreFloorMicros = deferredDeletions.timestampFloorMicros();
+        dropFilter = new ColumnDropFilter(table, operations);
+        restoreFloorMicros = table.getMetadata().getRestoreState().timestampFloorMicros();
     }
 
     private static CellOperation[][] groupOperations(

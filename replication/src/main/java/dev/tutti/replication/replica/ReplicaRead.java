@@ -28,7 +28,7 @@ public record ReplicaRead(
     /** The replica answers as for a matching hash if it has applied the writes of expectedRows. */
     public static final int HAS_EXPECTED_ROWS = 16;
 
-    /** Only in messages, which then end with {@link ReadCommand#lastKeyColumnId}. Earlier releases ignore both. */
+    /** Set in every message, because protocol version 4 reads the final {@link ReadCommand#lastKeyColumnId} only then. */
     private static final int HAS_LAST_KEY_COLUMN = 32;
 
     public boolean hasFlag(int flag) {
@@ -54,9 +54,7 @@ public record ReplicaRead(
         int flags = input.readUnsignedByte();
         long expectedHash = input.readLong();
         byte[] expectedRows = (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes();
-        if ((flags & HAS_LAST_KEY_COLUMN) != 0) {
-            command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
-        }
+        command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
         return new ReplicaRead(command, listing, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows);
     }
 }

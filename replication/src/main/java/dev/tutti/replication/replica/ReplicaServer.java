@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
- *           the trusted wall time or Long.MIN_VALUE (8 bytes; older releases omit and ignore it)
+ *           the trusted wall time or Long.MIN_VALUE (8 bytes)
  * </pre>
  */
 public final class ReplicaServer {

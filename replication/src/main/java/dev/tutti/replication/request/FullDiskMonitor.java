@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 final class FullDiskMonitor {
     private static final RpcMethod<Boolean, Boolean> QUERY =
             new RpcMethod<>("replica.isDiskFull", Boolean.class, Boolean.class);
-    private static final int QUERY_PROTOCOL_VERSION = 4;
+
     private static final long QUERY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ShardContext shard;
@@ -34,7 +34,7 @@ final class FullDiskMonitor {
 
     void recordFullDisk(Peer peer) {
         peer.recordFullDisk(shard.getMonotonicNanos());
-        if (shard.metadata().get().getProtocolVersion() >= QUERY_PROTOCOL_VERSION && monitoredPeers.add(peer)) {
+        if (monitoredPeers.add(peer)) {
             shard.loop().schedule(QUERY_DELAY_NANOS, () -> queryPeer(peer));
         }
     }

@@ -5,7 +5,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Cancellable;
-import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
 import java.util.ArrayDeque;
@@ -38,9 +37,6 @@ final class PauseGuard {
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
             new RpcMethod<>("replica.clock", Boolean.class, Long.class);
 
-    /** From this protocol version on, every node has {@link #READ_CLOCK}. */
-    private static final int READ_CLOCK_PROTOCOL_VERSION = 4;
-
     /** Within a request's timeout, this many nodes can be asked in turn. */
     private static final int STEPS_PER_TIMEOUT = 40;
 
@@ -63,17 +59,11 @@ final class PauseGuard {
     private long lastAnsweredIndex = -1;
     private long stepCount;
 
-    /** The latest exchange that a peer refused for lack of {@link #READ_CLOCK}. */
-    private long lastRefusedIndex = -1;
-
     /** Null unless an answer is awaited. */
     private @Nullable Cancellable nextStep;
 
     /** A check has ended unanswered since the last answer. */
     private boolean isCutOff;
-
-    /** The only answers since then came from peers that lack {@link #READ_CLOCK}, so those have to suffice. */
-    private boolean reachesOnlyOldPeers;
 
     PauseGuard(ShardContext shard, long timeoutNanos, long maxClockOffsetMicros) {
         this.shard = shard;
@@ -160,10 +150,8 @@ final class PauseGuard {
         // That all peers are down may be from before a pause, too.
         sendRequest(peer == null && !checks.isEmpty() ? getSelectedPeer() : peer, exchangeCount++);
         while (!checks.isEmpty() && checks.element().lastStep() <= stepCount) {
-            Check check = checks.remove();
-            isCutOff = lastRefusedIndex < check.minExchangeIndex();
-            reachesOnlyOldPeers |= !isCutOff;
-            completeCheck(check, shard.getWallMicros(), isCutOff ? Verdict.UNANSWERED : Verdict.CONFIRMED);
+            isCutOff = true;
+            completeCheck(checks.remove(), shard.getWallMicros(), Verdict.UNANSWERED);
         }
     }
 
@@ -201,23 +189,10 @@ final class PauseGuard {
                 shard.rpc().call(shard.metadata().get().getEndpoint(peer.id(), range), READ_CLOCK, true, timeoutNanos);
         shard.loop().requireSuccess(call.handle((peerMinWallMicros, failure) -> {
             if (failure == null && peerMinWallMicros != Long.MIN_VALUE) {
-                reachesOnlyOldPeers = false;
                 handleAnswer(exchangeIndex, peerMinWallMicros);
-            } else if (failure != null && isFromOldPeer(failure)) {
-                lastRefusedIndex = Math.max(lastRefusedIndex, exchangeIndex);
-                if (isCutOff || reachesOnlyOldPeers) {
-                    reachesOnlyOldPeers = true;
-                    handleAnswer(exchangeIndex, Long.MIN_VALUE);
-                }
             }
             return null;
         }));
-    }
-
-    private boolean isFromOldPeer(Throwable failure) {
-        return shard.metadata().get().getProtocolVersion() < READ_CLOCK_PROTOCOL_VERSION
-                && failure instanceof RpcException rpcFailure
-                && rpcFailure.isMethodUnknown();
     }
 
     private void handleAnswer(long exchangeIndex, long peerMinWallMicros) {

@@ -4,7 +4,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
@@ -107,26 +106,12 @@ final class ConsistentCut {
                 });
     }
 
-    /** Returns false for a node of release b18cc03, which then is no participant. */
-    private CompletableFuture<Boolean> beginCut(Endpoint participant, long timeoutNanos) {
+    private CompletableFuture<Void> beginCut(Endpoint participant, long timeoutNanos) {
         var request =
                 new BeginRequest(cutId, Objects.requireNonNull(scopesByParticipant.get(participant)), timeoutNanos);
         return shard.rpc()
                 .call(participant, CutProtocol.BEGIN, request, timeoutNanos)
-                .thenApply(response -> {
-                    requestPulls(participant, request, response);
-                    return true;
-                })
-                .exceptionallyCompose(failure -> {
-                    // A starting node does not serve the method either.
-                    if (Futures.unwrap(failure) instanceof RpcException error
-                            && error.isMethodUnknown()
-                            && !RestorePlan.hasAllChanges(metadata)) {
-                        scopesByParticipant.remove(participant);
-                        return CompletableFuture.completedFuture(false);
-                    }
-                    return CompletableFuture.failedFuture(failure);
-                });
+                .thenAccept(response -> requestPulls(participant, request, response));
     }
 
     /** A pull renews the import token, so that a later cut need not copy all writes since a replica went down. */

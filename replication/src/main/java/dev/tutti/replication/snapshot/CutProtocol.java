@@ -6,7 +6,7 @@ import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.util.List;
 
-/** The messages of a {@link ConsistentCut} to its participants. Release b18cc03 serves none of them. */
+/** The messages of a {@link ConsistentCut} to its participants.  */
 final class CutProtocol {
     /** @param importChecks per range of scope; where one fails, the participant lowers the range's minStamp */
     record KeyspaceScope(int keyspaceId, TransferScope scope, List<ImportCheck> importChecks) {}

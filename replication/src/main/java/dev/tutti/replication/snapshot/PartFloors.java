@@ -18,7 +18,7 @@ public final class PartFloors {
             Catalog catalog, FileSystem fileSystem, SnapshotDirectory directory, List<Part> parts) throws IOException {
         var floorsByTableId = new HashMap<Integer, Long>();
         for (Part part : parts) {
-            SavedView view = new SavedParts(fileSystem, directory).readView(part);
+            SavedView view = directory.readView(fileSystem, part);
             Sealer.decodeTimestampFloors(view.manifest().checkpoint().state())
                     .forEach(floor -> floorsByTableId.merge(floor.tableId(), floor.timestamp(), Math::max));
         }

@@ -5,8 +5,8 @@ import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
@@ -21,16 +21,13 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Role;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
 /** Decides what a restore has to create at one epoch, and how far it has come. Methods throw {@link SnapshotException}. */
 final class RestorePlan {
     private static final int RESTORE_GRACE_SECONDS = 365 * 86_400;
-
-    /** The first protocol version with InheritDeletions and CreateRoleWithRights. */
-    private static final int EXACT_RESTORE_VERSION = 4;
 
     /** The keyspaces that CQL serves itself, and that would hide a stored one. */
     private static final Set<String> SYSTEM_KEYSPACE_NAMES =
@@ -48,17 +45,12 @@ final class RestorePlan {
         snapshotId = request.snapshotId();
         this.metadata = metadata;
         int minRangeCount = catalog.tables().stream()
-                .flatMapToInt(table -> findProgress(table).stream())
-                .min()
+                .flatMap(table -> findProgress(table).stream())
+                .min(Integer::compare)
                 .orElse(0);
         wasCompleting = minRangeCount == RestoreProgress.ALL_RANGES
                 && catalog.tables().stream().allMatch(this::exists)
                 && catalog.tables().stream().anyMatch(this::hasFinalMarker);
-    }
-
-    /** Returns whether all nodes know InheritDeletions and CreateRoleWithRights. */
-    static boolean hasAllChanges(ClusterMetadata metadata) {
-        return metadata.getProtocolVersion() >= EXACT_RESTORE_VERSION;
     }
 
     /** Returns the changes that create what is missing of the catalog, each of which leaves a state that can be continued. */
@@ -142,28 +134,16 @@ final class RestorePlan {
                 new TableOptions(
                         RESTORE_GRACE_SECONDS,
                         table.options().defaultTtlSeconds(),
-                        new RestoreMarker(snapshotId, table).formatComment(0))));
+                        new TableRestore(snapshotId, table).formatComment(0))));
     }
 
-    /** If a role and its rights cannot be one change, a marker takes the place of its password until it has them. */
     private List<RoleChange> defineRole(Role role) {
-        String marker = new Credentials("incomplete restore of snapshot " + snapshotId, false).encode();
-        var existing = metadata.getRole(role.name());
-        List<Grant> grants = role.grants().stream().filter(this::canGrant).toList();
-        var changes = new ArrayList<RoleChange>();
-        if (existing == null) {
-            var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser());
-            if (grants.isEmpty() || hasAllChanges(metadata)) {
-                return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithRights(creation, grants));
-            }
-            changes.add(new RoleChange.CreateRole(role.name(), marker, role.isSuperuser()));
-        } else if (!marker.equals(existing.passwordHash())) {
+        if (metadata.getRole(role.name()) != null) {
             return List.of();
         }
-        changes.add(new RoleChange.GrantRights(role.name(), grants));
-        changes.add(new RoleChange.AlterRole(
-                role.name(), Credentials.decode(role.passwordHash()).encode(), null, marker));
-        return changes;
+        List<Grant> grants = role.grants().stream().filter(this::canGrant).toList();
+        var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser());
+        return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithRights(creation, grants));
     }
 
     private boolean canGrant(Grant grant) {
@@ -185,19 +165,11 @@ final class RestorePlan {
             }
         }
         for (Table table : catalog.tables()) {
-            if (RestoreMarker.isMarker(table.options().comment())) {
+            if (RestoreState.parseComment(table.options().comment()).isIncomplete()) {
                 warnings.add(
                         "Table " + table.getQualifiedName() + " was saved during an incomplete restore, so it may lack"
                                 + " rows and has that restore's gc_grace_seconds");
             }
-        }
-        if (!hasAllChanges(metadata)
-                && catalog.tables().stream()
-                        .anyMatch(table -> !DeferredDeletions.of(table).isEmpty())) {
-            warnings.add(
-                    "Until the cluster uses protocol version " + EXACT_RESTORE_VERSION
-                            + ", the tables' comments say which old"
-                            + " timestamps they refuse, and only upgraded nodes refuse them. Replay no old writes, and change no comment, through other nodes");
         }
         for (Role role : catalog.roles()) {
             var target = metadata.getRole(role.name());
@@ -218,24 +190,23 @@ final class RestorePlan {
         return metadata.getTable(table.keyspace(), table.name()) != null;
     }
 
-    private OptionalInt findProgress(Table table) {
-        return exists(table)
-                ? new RestoreMarker(snapshotId, table).parseComment(getComment(table))
-                : OptionalInt.empty();
+    private Optional<Integer> findProgress(Table table) {
+        return Optional.ofNullable(metadata.getTable(table.keyspace(), table.name()))
+                .flatMap(new TableRestore(snapshotId, table)::findProgress)
+                .map(RestoreState.Progress::restoredRangeCount);
     }
 
     private boolean hasFinalMarker(Table table) {
-        return getComment(table).equals(new RestoreMarker(snapshotId, table).formatFinalComment(catalog.tables()));
-    }
-
-    private String getComment(Table table) {
-        return requireTable(table).options().comment();
+        return requireTable(table)
+                .options()
+                .comment()
+                .equals(new TableRestore(snapshotId, table).formatFinalComment(catalog.tables()));
     }
 
     private int requireProgress(Table table) {
         int restoredRangeCount = findProgress(table)
                 .orElseThrow(() -> new SnapshotException("table " + table.getQualifiedName()
-                        + (RestoreMarker.isMarker(getComment(table))
+                        + (requireTable(table).getRestoreState().isIncomplete()
                                 ? " has an incomplete restore of another snapshot, keyspace or release."
                                 : " already exists, and restoring into it could undo its deletes.")
                         + " Restore under another keyspace name with --rename, or drop the table first"));

@@ -7,6 +7,7 @@ import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -32,7 +33,7 @@ import java.util.function.Consumer;
  * A node's side of a restore. It keeps no state, so any request can be repeated, on any node. Thread-safe.
  *
  * <p>A restore never undoes a delete, because it writes only to tables that it created itself. Until it completes they
- * have a {@link RestoreMarker}, and a grace period so long that they accept the original timestamps and keep the
+ * have a {@link RestoreState}, and a grace period so long that they accept the original timestamps and keep the
  * tombstone of every delete made meanwhile. They also get the snapshot's tombstones, and refuse the timestamps whose
  * tombstones the original table may have purged.
  */
@@ -72,7 +73,7 @@ public final class RestoreService {
     private CompletableFuture<Void> waitForPendingDrops(
             List<? extends MetadataChange> changes, ClusterMetadata metadata) {
         List<PendingChange> drops = changes.stream()
-                .flatMap(change -> ChangeScope.of(change).findPendingChanges(metadata, metadata).stream())
+                .flatMap(change -> ChangeScope.of(change).findPendingChanges(metadata).stream())
                 .toList();
         if (drops.isEmpty()) {
             return CompletableFuture.completedFuture(null);
@@ -110,7 +111,7 @@ public final class RestoreService {
     public CompletableFuture<Void> recordProgress(ProgressRequest request) {
         RestoreTarget target = request.target();
         return proposeInOrder(
-                List.of(markTable(target, createMarker(target).formatComment(request.restoredRangeCount()))));
+                List.of(markTable(target, describeRestore(target).formatComment(request.restoredRangeCount()))));
     }
 
     /**
@@ -126,7 +127,7 @@ public final class RestoreService {
             List<Table> selection =
                     request.targets().stream().map(RestoreTarget::table).toList();
             targets.forEach(target ->
-                    proposals.add(markTable(target, createMarker(target).formatFinalComment(selection))));
+                    proposals.add(markTable(target, describeRestore(target).formatFinalComment(selection))));
             targets.forEach(target -> proposals.addAll(completeTable(target, metadata)));
             return proposeInOrder(proposals);
         });
@@ -135,15 +136,13 @@ public final class RestoreService {
     private static List<Proposal> completeTable(RestoreTarget target, ClusterMetadata metadata) {
         Table table = target.table();
         var changes = new ArrayList<SchemaChange>();
-        var deletions = DeferredDeletions.of(table);
+        TableMetadata restored = requireTable(target, metadata);
         // A saved marker would let its restore continue in this table, whose columns may differ.
-        String comment = RestoreMarker.isMarker(table.options().comment())
-                ? RestoreMarker.ABANDONED_COMMENT
+        String comment = RestoreState.parseComment(table.options().comment()).isIncomplete()
+                ? RestoreState.ABANDONED_COMMENT
                 : table.options().comment();
-        if (!RestorePlan.hasAllChanges(metadata)) {
-            comment = deletions.appendSuffix(comment);
-        } else if (!deletions.isEmpty()) {
-            changes.add(deletions.createChange(table.keyspace(), requireTable(target, metadata), metadata));
+        if (restored.getRestoreState().hasDeletions()) {
+            changes.add(TableRestore.createInheritance(table.keyspace(), restored, metadata));
         }
         changes.add(new SchemaChange.AlterTableOptions(
                 table.keyspace(),
@@ -155,8 +154,8 @@ public final class RestoreService {
         return changes.stream().map(change -> changeTarget(target, change)).toList();
     }
 
-    private static RestoreMarker createMarker(RestoreTarget target) {
-        return new RestoreMarker(target.snapshotId(), target.table());
+    private static TableRestore describeRestore(RestoreTarget target) {
+        return new TableRestore(target.snapshotId(), target.table());
     }
 
     private static Proposal markTable(RestoreTarget target, String comment) {
@@ -177,7 +176,7 @@ public final class RestoreService {
     }
 
     private static boolean isMarked(RestoreTarget target, TableMetadata table) {
-        return createMarker(target).parseComment(table.options().comment()).isPresent();
+        return describeRestore(target).findProgress(table).isPresent();
     }
 
     private static TableMetadata requireMarkedTable(RestoreTarget target, ClusterMetadata metadata) {

@@ -11,6 +11,7 @@ import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.snapshot.CapturedView;
 import dev.tutti.storage.snapshot.SavedView;
@@ -176,7 +177,11 @@ final class ShardCapture {
         request.tables().stream()
                 .filter(table -> table.keyspace().equals(selected.keyspace()))
                 .forEach(table -> SnapshotPlanner.requireTable(metadata, table));
-        return SavedParts.createScan(selected, request.tables());
+        List<Integer> tableIds = request.tables().stream()
+                .filter(table -> table.keyspace().equals(selected.keyspace()))
+                .map(Table::id)
+                .toList();
+        return new ScanRequest(tableIds, BitSet.valueOf(selected.rangeBits()), ScanRequest.ALL_STAMPS, null);
     }
 
     private int getKeyspaceId(KeyspaceRanges ranges) {

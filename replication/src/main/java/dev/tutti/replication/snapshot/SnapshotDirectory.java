@@ -1,9 +1,14 @@
 package dev.tutti.replication.snapshot;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.runtime.FileSystem;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.storage.catalog.Manifest.FileEntry;
 import dev.tutti.storage.snapshot.SavedView;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Objects;
 
 /** The names in a snapshot's directory, which every node and the command see at the same path. */
 public record SnapshotDirectory(Path root) {
@@ -45,6 +50,27 @@ public record SnapshotDirectory(Path root) {
             throw new IOException(getPart(partName) + " has the content of another part, " + view.name());
         }
         return view;
+    }
+
+    /**
+     * Fails unless the stored view can be that of part. Older views have no name, and after a change of the shard count
+     * several parts have the same files, of which each hides the others' ranges.
+     */
+    SavedView readView(FileSystem fileSystem, Part part) throws IOException {
+        SavedView view = readPart(fileSystem, part.name());
+        if (!view.fileNames().equals(part.fileNames())
+                || view.manifest().files().stream().anyMatch(entry -> hidesAllRanges(entry, part))) {
+            throw new IOException(getPart(part.name())
+                    + " has the content of another part: its files or ranges are not those in the manifest");
+        }
+        return view;
+    }
+
+    private static boolean hidesAllRanges(FileEntry entry, Part part) {
+        var ranges = new BitSet();
+        part.ranges().forEach(selected -> ranges.or(BitSet.valueOf(selected.rangeBits())));
+        ranges.andNot(BitSet.valueOf(Objects.requireNonNullElse(entry.foreignRangeBits(), Bytes.EMPTY)));
+        return ranges.isEmpty();
     }
 
     SnapshotException createNotMountedError(Path missingFile) {

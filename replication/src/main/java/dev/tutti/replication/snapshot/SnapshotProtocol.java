@@ -2,6 +2,7 @@ package dev.tutti.replication.snapshot;
 
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
@@ -137,7 +138,7 @@ public final class SnapshotProtocol {
      */
     public record RestoreProgress(
             List<RestoreTarget> targets, Map<String, Integer> restoredRangeCounts, List<String> warnings) {
-        public static final int ALL_RANGES = Integer.MAX_VALUE;
+        public static final int ALL_RANGES = RestoreState.Progress.ALL_RANGES;
     }
 
     public record ProgressRequest(RestoreTarget target, int restoredRangeCount) {}

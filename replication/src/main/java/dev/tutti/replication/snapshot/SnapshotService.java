@@ -4,6 +4,7 @@ import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeGraph;
@@ -120,7 +121,7 @@ public final class SnapshotService {
     private static Table describeTable(
             String keyspaceName, TableMetadata table, ClusterMetadata metadata, long nowMicros) {
         TableOptions options = table.options();
-        var deferred = DeferredDeletions.parseComment(options.comment()).createChange(keyspaceName, table, metadata);
+        var deferred = TableRestore.createInheritance(keyspaceName, table, metadata);
         return new Table(
                 table.id(),
                 keyspaceName,
@@ -129,7 +130,7 @@ public final class SnapshotService {
                 new TableOptions(
                         options.gcGraceSeconds(),
                         options.defaultTtlSeconds(),
-                        DeferredDeletions.removeSuffix(options.comment()),
+                        RestoreState.removeDeletions(options.comment()),
                         options.isInImportMode()),
                 Stream.concat(
                                 table.columnDrops().stream(),

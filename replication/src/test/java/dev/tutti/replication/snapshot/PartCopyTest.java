@@ -137,8 +137,8 @@ final class PartCopyTest {
 
     private SavedView readView(String partName, int range) throws IOException {
         var ranges = new KeyspaceRanges("music", new byte[] {(byte) (1 << range)});
-        return new SavedParts(fileSystem, DIRECTORY)
-                .readView(new Part(partName, "10.0.0.1", List.of(ranges), List.of(FILE_NAME), content.length));
+        return DIRECTORY.readView(
+                fileSystem, new Part(partName, "10.0.0.1", List.of(ranges), List.of(FILE_NAME), content.length));
     }
 
     @Test

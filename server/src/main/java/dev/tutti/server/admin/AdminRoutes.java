@@ -112,7 +112,6 @@ final class AdminRoutes {
         Supplier<SnapshotService> snapshots = () -> target.getDataNode().getSnapshots();
         Supplier<RestoreService> restores = () -> target.getDataNode().getRestores();
         return List.of(
-                Route.ofEndpoint(AdminEndpoint.PROBE_SNAPSHOT, CompletableFuture::completedFuture),
                 Route.ofEndpoint(
                         AdminEndpoint.SNAPSHOT_SOURCE, _ -> snapshots.get().describeSource()),
                 Route.ofEndpoint(

@@ -1,6 +1,5 @@
 package dev.tutti.server.api;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -17,7 +16,6 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An operation of the admin API. A query is a GET without a body; a command is a POST with a JSON body.
@@ -29,14 +27,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     /** The body of a request or response that has no fields. */
     public record Empty() {}
 
-    /**
-     * The body of a successful response to {@link AdminClient#READINESS_PATH}.
-     *
-     * @param hostId null if the node runs b18cc03
-     */
-    public record Readiness(
-            NodeState state,
-            @JsonProperty(required = false) @Nullable UUID hostId) {}
+    /** The body of a successful response to {@link AdminClient#READINESS_PATH}. */
+    public record Readiness(NodeState state, UUID hostId) {}
 
     /** The body of a response whose status is not 200. */
     public record Failure(String error) {}
@@ -97,9 +89,6 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     /** Responds once the node has no clients. The process keeps running as a replica. */
     public static final AdminEndpoint<Empty, Empty> DRAIN = createCommand("drain", Empty.class);
-
-    /** Does nothing. Release b18cc03 lacks it, and has other messages for snapshots and restores. */
-    public static final AdminEndpoint<Empty, Empty> PROBE_SNAPSHOT = createQuery("snapshot/probe", Empty.class);
 
     public static final AdminEndpoint<Empty, Source> SNAPSHOT_SOURCE =
             new AdminEndpoint<>("/api/snapshot/source", true, Empty.class, Source.class);

@@ -1,7 +1,7 @@
 package dev.tutti.server.config;
 
 import dev.tutti.cluster.ClusterSettings;
-import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;

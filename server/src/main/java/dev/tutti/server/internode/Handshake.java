@@ -2,7 +2,7 @@ package dev.tutti.server.internode;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tutti.cluster.metadata.ProtocolVersions;
+import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
@@ -21,6 +21,7 @@ import java.util.Optional;
 record Handshake(String clusterId, Endpoint source, Endpoint target, String refusal) {
 
     private static final int MAGIC = 0x5475_7474;
+    private static final int FIRST_VERSION_WITH_RANGE = 3;
     private static final int HEADER_BYTES = 8;
     private static final int MAX_BODY_BYTES = 1024;
     private static final int MAX_CLUSTER_ID_LENGTH = 36;
@@ -52,7 +53,7 @@ record Handshake(String clusterId, Endpoint source, Endpoint target, String refu
                     "the peer is not a Tutti node, or only one side has security.internode_tls on");
         }
         int oldestVersion = input.readUnsignedShort();
-        if (oldestVersion < ProtocolVersions.FIRST_NEGOTIATED || oldestVersion > ProtocolVersions.SUPPORTED.newest()) {
+        if (oldestVersion < FIRST_VERSION_WITH_RANGE || oldestVersion > ProtocolVersions.SUPPORTED.newest()) {
             throw createVersionFailure("version " + oldestVersion);
         }
         int length = input.readUnsignedShort();

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Some of an engine's sorted files at one moment, with what hides parts of them. It can be read without the engine.
  *
  * @param fileNames per file of manifest, a name that only its copies share, in any cluster
- * @param name under which a snapshot holds this view; null before that, and in snapshots of release b18cc03 and earlier
+ * @param name under which a snapshot holds this view; null before that, and in the snapshots of early releases
  */
 public record SavedView(
         Manifest manifest, List<String> fileNames, @Nullable String name) {

@@ -2,7 +2,6 @@ package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.Link;
@@ -37,9 +36,6 @@ final class SourceVerifier {
     /** Returns false while the scan runs. Fails unless all ranges are whole and intact. */
     private static final RpcMethod<VerifyRequest, Boolean> VERIFY =
             new RpcMethod<>("rebuild.verifySource", VerifyRequest.class, Boolean.class);
-
-    /** The protocol version from which every node that has started serves {@link #VERIFY}. */
-    private static final int VERIFICATION_VERSION = 4;
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
@@ -109,11 +105,7 @@ final class SourceVerifier {
                                 () -> context.rpc()
                                         .call(links.getFirst().peer.endpoint, VERIFY, request, getTimeoutNanos())
                                         .thenApply(isComplete -> !isComplete))
-                        // A node of release b18cc03 cannot verify.
-                        .handle((_, failure) -> failure == null
-                                || (Futures.unwrap(failure) instanceof RpcException error
-                                        && error.isMethodUnknown()
-                                        && context.getMetadata().getProtocolVersion() < VERIFICATION_VERSION))
+                        .handle((_, failure) -> failure == null)
                         .thenCompose(isVerified -> {
                             verifiedLinks.addAll(isVerified ? links : List.of());
                             return context.loop()

@@ -3,7 +3,6 @@ package dev.tutti.simulator.scenario.clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
@@ -30,21 +29,6 @@ class ClockCheckAvailabilityTest {
                 .forEach(node -> node.getProcess().pause());
 
         assertThat(measureTtlWrite(scenario, scenario.getNode(2))).isLessThan(Duration.ofMillis(10));
-    }
-
-    @Test
-    void waitsOnlyOnceForPeersThatLackTheClockMethod() {
-        var scenario = new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(3));
-        scenario.simulation.getNetwork().setDropFilter(message -> {
-            if (message.getRpcMethod().equals("replica.clock")) {
-                // The method's name follows the call id and its length.
-                message.payload()[Long.BYTES + 1] = '?';
-            }
-            return false;
-        });
-
-        assertThat(measureTtlWrite(scenario, scenario.getNode(0))).isLessThan(Duration.ofMillis(1100));
-        assertThat(measureTtlWrite(scenario, scenario.getNode(0))).isLessThan(Duration.ofMillis(10));
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.Role.Right;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
@@ -18,9 +19,7 @@ import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
-import dev.tutti.replication.snapshot.DeferredDeletions;
 import dev.tutti.replication.snapshot.PartFloors;
-import dev.tutti.replication.snapshot.RestoreMarker;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
@@ -90,7 +89,7 @@ class RestoreTest {
         Capture capture = driver.saveParts();
         RestoreProgress progress = driver.beginRestore();
         RestoreTarget target = progress.targets().getFirst();
-        assertThat(DeferredDeletions.parseComment(scenario.cluster
+        assertThat(RestoreState.parseComment(scenario.cluster
                                 .getTable(FIRST_RESTORED_TABLE)
                                 .options()
                                 .comment())
@@ -118,7 +117,7 @@ class RestoreTest {
                 scenario.cluster.getTable(FIRST_RESTORED_TABLE).options().comment();
         scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
 
-        assertThat(DeferredDeletions.parseComment(marker).columnDrops())
+        assertThat(RestoreState.parseComment(marker).columnDrops())
                 .isEqualTo(scenario.cluster.getTable(name).columnDrops());
         assertThat(scenario.cluster.getTable(FIRST_RESTORED_TABLE).columnDrops())
                 .hasSize(1)
@@ -272,7 +271,7 @@ class RestoreTest {
                         .getTable(KEYSPACE, FIRST_RESTORED_TABLE)
                         .options()
                         .comment())
-                .isEqualTo(RestoreMarker.ABANDONED_COMMENT);
+                .isEqualTo(RestoreState.ABANDONED_COMMENT);
         assertThat(progress.warnings()).singleElement().asString().contains("may lack rows");
     }
 
@@ -286,7 +285,10 @@ class RestoreTest {
         scenario.simulation.await(SnapshotDriver.startCompletion(saver, progress));
         setComment(
                 FIRST_RESTORED_TABLE,
-                comments.stream().filter(RestoreMarker::isMarker).toList().getLast());
+                comments.stream()
+                        .filter(comment -> RestoreState.parseComment(comment).isIncomplete())
+                        .toList()
+                        .getLast());
         List<Table> withLiveTable = List.of(
                 progress.targets().getFirst().table(), driver.catalog.tables().get(1));
 

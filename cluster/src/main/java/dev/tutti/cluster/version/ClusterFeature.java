@@ -1,0 +1,30 @@
+package dev.tutti.cluster.version;
+
+/**
+ * The messages, metadata changes and stored components that the oldest supported release lacks. A node sends or writes one
+ * only once the cluster's metadata enables its feature. It accepts one at any time, because nodes apply that epoch at
+ * different moments. A constant is deleted, with its fallback, when the compatibility floor reaches its version.
+ */
+public enum ClusterFeature {
+    /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
+    STATEMENT_ORDERING(5),
+
+    /** A removed node hands over its writes, and its certificate is recorded. */
+    SAFE_REMOVAL(5),
+
+    /** The metadata records each data loss that an operator has accepted. */
+    DATA_LOSS_RECORDS(5),
+
+    /** A sole acceptor announces the growth of the acceptor set before it gives up that role. */
+    ANNOUNCED_ACCEPTOR_GROWTH(5);
+
+    private final int minProtocolVersion;
+
+    ClusterFeature(int minProtocolVersion) {
+        this.minProtocolVersion = minProtocolVersion;
+    }
+
+    public boolean isEnabledAt(int protocolVersion) {
+        return protocolVersion >= minProtocolVersion;
+    }
+}
