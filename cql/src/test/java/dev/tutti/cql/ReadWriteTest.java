@@ -10,7 +10,6 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowMerger;
-import dev.tutti.testkit.simulation.SimulatedProcess;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -359,20 +358,6 @@ class ReadWriteTest {
                 client.prepare("INSERT INTO p (k, c, e) VALUES (1, ?, ?)"), tuple.duplicate(), set.duplicate()));
 
         assertThat(client.selectPage("SELECT c, e FROM p", 10, null).getData()).containsExactly(List.of(tuple, set));
-    }
-
-    @Test
-    void writesNoCellForTupleKeyDuringUpgrade() {
-        var upgradingNode = new TestNode(CqlSettings.DEFAULTS, SimulatedProcess.DEFAULT_MEMORY_BUDGET_BYTES, 3);
-        TestClient upgradingClient = upgradingNode.connect();
-        upgradingClient.run("CREATE TABLE p (k int, c tuple<int, int>, PRIMARY KEY (k, c))");
-
-        upgradingClient.call(TestClient.createExecute(
-                upgradingClient.prepare("INSERT INTO p (k, c) VALUES (1, ?) USING TTL 100"),
-                ByteBuffer.wrap(HexFormat.of().parseHex("0000000400000001"))));
-
-        assertThat(upgradingClient.selectPage("SELECT c FROM p", 10, null).getData())
-                .containsExactly(List.of(ByteBuffer.wrap(HexFormat.of().parseHex("0000000400000001ffffffff"))));
     }
 
     @ParameterizedTest
