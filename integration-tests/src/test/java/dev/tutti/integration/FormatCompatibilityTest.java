@@ -41,6 +41,8 @@ class FormatCompatibilityTest {
 
     /** Only add entries. A fixture that no longer opens means that users' data no longer opens. */
     private static final Map<String, String> SHA256_BY_FILE_NAME = Map.ofEntries(
+            Map.entry("052ba24f.zip", "b14dc1b689d4ce1474e7468dfaf443eb9cb66015069170b6a1299cdaf01ec36a"),
+            Map.entry("shop.txt", "fb5fe900c6f31c7283b0e71f828b9ac783f3cdb5a467c7bb1b22ddaa31c308af"),
             Map.entry("1441405.zip", "3438a7dcbab82a87c88b1d54ee61e591934bfe53a55c117f877583711aba76dc"),
             Map.entry("5243a26.zip", "92b2f249d89ef0773e26f3484dbf79c83a631419996d00e1dec9f99413de8574"),
             Map.entry("9b8fa2c.zip", "041d44cc8039a03b70506c30ac7cf558378e9b3dbf5a7076faa3ab2a16a22b16"),
@@ -76,7 +78,8 @@ class FormatCompatibilityTest {
         "1441405.zip, 127.0.20.2, all-types.txt",
         "9b8fa2c.zip, 127.0.20.3, all-types.txt large-rows.txt",
         "eca781f.zip, 127.0.20.4, venues.txt",
-        "b18cc03.zip, 127.0.20.5, all-types.txt large-rows.txt venues.txt"
+        "b18cc03.zip, 127.0.20.5, all-types.txt large-rows.txt venues.txt",
+        "052ba24f.zip, 127.14.20.1, all-types.txt large-rows.txt venues.txt shop.txt"
     })
     void readsDataDirectoryBeforeAndAfterReshardingAndRewritingIt(String fixture, String address, String transcripts)
             throws IOException {
@@ -100,12 +103,45 @@ class FormatCompatibilityTest {
         }
     }
 
+    /** The three nodes are the acceptors, and the third lacks the last writes. */
+    @Test
+    void readsClusterAndChangesItsMetadata() throws IOException {
+        Path cluster = extractFixture("052ba24f.zip", "cluster");
+        List<String> addresses = List.of("127.14.20.11", "127.14.20.12", "127.14.20.13");
+        var overrides = new TreeMap<String, String>(Map.of("seeds", String.join(",", addresses)));
+        for (String key : List.of("cql.client_port", "internode.port", "admin.port")) {
+            overrides.put(key, findFreePort(addresses.getFirst()));
+        }
+        var configurations = new ArrayList<Configuration>();
+        var servers = new ArrayList<TuttiServer>();
+        try {
+            for (int number = 1; number <= addresses.size(); number++) {
+                overrides.put("data_directory", cluster.resolve("node" + number).toString());
+                overrides.put("rack", "rack" + number);
+                configurations.add(configureNode(addresses.get(number - 1)).withOverrides(overrides));
+                servers.add(TuttiServer.start(configurations.getLast()));
+            }
+            servers.forEach(TuttiServer::awaitReady);
+
+            assertContent(configurations.getLast(), "shop.txt");
+            try (CqlSession session = connectToNode(configurations.getLast())) {
+                session.execute("ALTER TABLE shop.carts ADD quantity int");
+                session.execute("UPDATE shop.carts SET quantity = 2 WHERE id = 7");
+                assertThat(session.execute("SELECT * FROM shop.carts").map(Row::getFormattedContents))
+                        .containsExactly("[id:7, item:'after TRUNCATE', quantity:2]");
+            }
+        } finally {
+            servers.parallelStream().forEach(TuttiServer::close);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "1441405.zip, all-types.txt",
         "9b8fa2c.zip, all-types.txt large-rows.txt",
         "eca781f.zip, venues.txt",
-        "b18cc03.zip, all-types.txt large-rows.txt venues.txt"
+        "b18cc03.zip, all-types.txt large-rows.txt venues.txt",
+        "052ba24f.zip, all-types.txt large-rows.txt venues.txt shop.txt"
     })
     void restoresSnapshot(String fixture, String transcripts) throws Exception {
         Path snapshot = extractFixture(fixture, "snapshot");
@@ -144,14 +180,12 @@ class FormatCompatibilityTest {
 
     /** transcripts names files that list queries, each followed by its expected rows. */
     private static void assertContent(Configuration configuration, String transcripts) throws IOException {
-        InetSocketAddress address = Sockets.createAddress(
-                configuration.node().listenAddress(), configuration.cql().clientPort());
         var expected = new ArrayList<String>();
         for (String name : transcripts.split(" ", -1)) {
             expected.addAll(Files.readAllLines(FIXTURES.resolve(name)));
         }
         var actual = new ArrayList<String>();
-        try (CqlSession session = Sessions.connect(address, Login.NONE)) {
+        try (CqlSession session = connectToNode(configuration)) {
             for (String line : expected) {
                 if (line.startsWith(QUERY_PREFIX)) {
                     actual.add(line);
@@ -162,6 +196,12 @@ class FormatCompatibilityTest {
             }
         }
         assertThat(actual).containsExactlyElementsOf(expected);
+    }
+
+    private static CqlSession connectToNode(Configuration configuration) {
+        InetSocketAddress address = Sockets.createAddress(
+                configuration.node().listenAddress(), configuration.cql().clientPort());
+        return Sessions.connect(address, Login.NONE);
     }
 
     private Path extractFixture(String fixture, String entryName) throws IOException {
