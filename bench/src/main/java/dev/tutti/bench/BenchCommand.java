@@ -1,10 +1,10 @@
 package dev.tutti.bench;
 
+import dev.tutti.bench.command.BootstrapCommand;
 import dev.tutti.bench.command.BreadthCommand;
 import dev.tutti.bench.command.CheckCommand;
 import dev.tutti.bench.command.DeletesCommand;
 import dev.tutti.bench.command.DivergenceCommand;
-import dev.tutti.bench.command.FillCommand;
 import dev.tutti.bench.command.HeadlineCommand;
 import dev.tutti.bench.command.HostileCommand;
 import dev.tutti.bench.command.OutageCommand;
@@ -28,7 +28,7 @@ import picocli.CommandLine.Command;
             DivergenceCommand.class,
             DeletesCommand.class,
             TombstonesCommand.class,
-            FillCommand.class,
+            BootstrapCommand.class,
             OverloadCommand.class,
             BreadthCommand.class,
             HostileCommand.class,

@@ -13,12 +13,12 @@ import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.Backlog;
 import dev.tutti.bench.scenario.BaseRowsScenario;
 import dev.tutti.bench.scenario.BenchRun;
+import dev.tutti.bench.scenario.BootstrapScenario;
 import dev.tutti.bench.scenario.CatchUpScenario;
 import dev.tutti.bench.scenario.ClusterControl;
-import dev.tutti.bench.scenario.FillScenario;
 import dev.tutti.bench.scenario.HeadlineScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import dev.tutti.bench.scenario.SteadyScenario;
 import dev.tutti.bench.scenario.TombstoneScenario;
@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BenchmarkTest {
     private static final Duration WINDOW = Duration.ofMillis(100);
     private static final LiveLoad LIVE_LOAD = new LiveLoad(new Pace.OpenLoop(2000), WINDOW, WINDOW, 5);
-    private static final Recovery RECOVERY = new Recovery(Duration.ofMinutes(1), WINDOW);
+    private static final RecoveryPhase RECOVERY = new RecoveryPhase(Duration.ofMinutes(1), WINDOW);
     private static final Scenario HEADLINE = new HeadlineScenario(LIVE_LOAD, WINDOW, RECOVERY);
 
     private final InMemoryStore store = new InMemoryStore();
@@ -73,7 +73,7 @@ class BenchmarkTest {
     void failsWhenReplicasDoNotConvergeOrDiffer() throws InterruptedException {
         cluster.converges = false;
 
-        Report report = runScenario(new HeadlineScenario(LIVE_LOAD, WINDOW, new Recovery(Duration.ZERO, WINDOW)));
+        Report report = runScenario(new HeadlineScenario(LIVE_LOAD, WINDOW, new RecoveryPhase(Duration.ZERO, WINDOW)));
 
         assertThat(report.unmetConditions())
                 .anyMatch(condition -> condition.startsWith("replicas were not identical"))
@@ -132,8 +132,8 @@ class BenchmarkTest {
     }
 
     @Test
-    void reportsFillRateOnBaseRows() throws InterruptedException {
-        Report report = runScenario(new BaseRowsScenario(120, new FillScenario(LIVE_LOAD, Duration.ZERO)));
+    void reportsBootstrapRateOnBaseRows() throws InterruptedException {
+        Report report = runScenario(new BaseRowsScenario(120, new BootstrapScenario(LIVE_LOAD, Duration.ZERO)));
 
         assertCorrect(report);
         assertThat(report.results()).containsKey("base_rows_seconds").containsEntry("fill_megabytes_per_second", 150.0);
@@ -185,8 +185,8 @@ class BenchmarkTest {
         }
 
         @Override
-        public Fill addNode() {
-            return new Fill(Duration.ofSeconds(2), 300_000_000);
+        public BootstrapResult addNode() {
+            return new BootstrapResult(Duration.ofSeconds(2), 300_000_000);
         }
 
         @Override

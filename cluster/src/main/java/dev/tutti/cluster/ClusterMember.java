@@ -2,9 +2,9 @@ package dev.tutti.cluster;
 
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
-import dev.tutti.cluster.admission.Bootstrap;
 import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.admission.ForeignClusterCheck;
+import dev.tutti.cluster.admission.NodeStartup;
 import dev.tutti.cluster.admission.RackCheck;
 import dev.tutti.cluster.admission.Relocator;
 import dev.tutti.cluster.admission.RemovalGuard;
@@ -15,24 +15,24 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.Gossiper;
-import dev.tutti.cluster.gossip.StatusBoard;
+import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.AddressBook;
-import dev.tutti.cluster.log.AdoptionWaiter;
+import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
-import dev.tutti.cluster.marker.MarkerVoter;
+import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
-import dev.tutti.cluster.paxos.AdoptionConfirmer;
+import dev.tutti.cluster.paxos.BootstrapReportBatcher;
 import dev.tutti.cluster.paxos.CreationTimeCorrector;
-import dev.tutti.cluster.paxos.FillReportBatcher;
+import dev.tutti.cluster.paxos.EpochApplicationConfirmer;
 import dev.tutti.cluster.paxos.IntentCoordinator;
 import dev.tutti.cluster.paxos.LateChangeDetector;
 import dev.tutti.cluster.paxos.LateWriteDetector;
@@ -53,7 +53,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Wires the metadata log, Paxos and gossip together on the control loop, and lets other threads use them. */
-public final class ClusterMember implements ClusterService, MarkerVoter {
+public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMember.class);
     private static final double SEED_CHECK_INTERVALS = 10;
     /** Lets the other nodes learn that this one has left, and so stop sending to it, before it stops. */
@@ -62,13 +62,13 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final MemberContext context;
     private final StartKind startKind;
     private final boolean isNewDisk;
-    private final StatusBoard board = new StatusBoard();
+    private final LivenessTable livenessTable = new LivenessTable();
     private final ClockMonitor clockMonitor;
     private final ClusterClock clock;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
-    private final AdoptionWaiter adoptions;
-    private final AdoptionConfirmer confirmer;
+    private final EpochApplicationWaiter epochApplications;
+    private final EpochApplicationConfirmer confirmer;
     private final IntentCoordinator intentCoordinator;
     private final LateWriteDetector lateWrites;
     private final LateChangeDetector lateChanges;
@@ -80,7 +80,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private final Relocator relocator;
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
-    private final FillReportBatcher fillReports;
+    private final BootstrapReportBatcher bootstrapReports;
     private final RemovalGuard removals;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     /** This node in the last epoch that contained it. */
@@ -89,14 +89,14 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private volatile boolean isInMinority;
 
     private ClusterMember(
-            EventLoop loop, Rpc rpc, ClusterSettings settings, Bootstrap.Result bootstrap, DiskMarker marker) {
-        localNode = bootstrap.localNode();
-        startKind = bootstrap.startKind();
-        isNewDisk = bootstrap.isNewDisk();
+            EventLoop loop, Rpc rpc, ClusterSettings settings, NodeStartup.Result startup, DiskMarker marker) {
+        localNode = startup.localNode();
+        startKind = startup.startKind();
+        isNewDisk = startup.isNewDisk();
         context = new MemberContext(
                 loop,
                 rpc,
-                bootstrap.log(),
+                startup.log(),
                 new AddressBook(loop.getClock()),
                 localNode.id(),
                 settings.probeInterval().toNanos());
@@ -104,45 +104,46 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         clock = new ClusterClock(loop.getClock(), clockMonitor, settings.maxClockOffset());
         fetcher = new EpochFetcher(context);
         lease = new MetadataLease(context, fetcher, marker);
-        broadcaster = new EpochBroadcaster(context, fetcher, lease, board::isAlive);
-        adoptions = new AdoptionWaiter(context, broadcaster, board::isAlive);
+        broadcaster = new EpochBroadcaster(context, fetcher, lease, livenessTable::isAlive);
+        epochApplications = new EpochApplicationWaiter(context, broadcaster, livenessTable::isAlive);
         foreignClusterCheck =
                 new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally);
-        gossiper = new Gossiper(context, fetcher, lease, board, clockMonitor, clock, foreignClusterCheck);
+        gossiper = new Gossiper(context, fetcher, lease, livenessTable, clockMonitor, clock, foreignClusterCheck);
         clock.setPauseListener(() -> loop.execute(() -> {
             lease.expire();
             gossiper.pingNeighbours();
         }));
-        proposer = new Proposer(context, fetcher, broadcaster, board, clockMonitor::isWallTimeTrusted, clock);
+        proposer = new Proposer(context, fetcher, broadcaster, livenessTable, clockMonitor::isWallTimeTrusted, clock);
         soleAcceptorGuard = new SoleAcceptorGuard(
                 context,
                 fetcher,
-                bootstrap.evidence(),
+                startup.evidence(),
                 settings.seeds(),
-                bootstrap.storedVote().isDamaged());
+                startup.storedVote().isDamaged());
         acceptor = new Acceptor(
                 context,
                 fetcher,
                 proposer,
-                new VoteStore(bootstrap.voteFile(), bootstrap.storedVote(), marker),
+                new VoteStore(startup.voteFile(), startup.storedVote(), marker),
                 soleAcceptorGuard,
-                bootstrap.isNewDisk(),
+                startup.isNewDisk(),
                 settings.trustsTimedDiskProofs(),
-                board::isAlive);
+                livenessTable::isAlive);
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
-        relocator = new Relocator(context, fetcher, proposer, bootstrap.candidate(), settings.seeds());
-        confirmer = new AdoptionConfirmer(context, proposer, broadcaster, adoptions, board::isAlive);
+        relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
+        confirmer = new EpochApplicationConfirmer(
+                context, proposer, broadcaster, epochApplications, livenessTable::isAlive);
         lateWrites = new LateWriteDetector(context);
         lateChanges = new LateChangeDetector(context, lease);
         intentCoordinator =
-                new IntentCoordinator(context, proposer, broadcaster, adoptions, lateWrites, gossiper, lease);
-        fillReports = new FillReportBatcher(context, proposer, fetcher, board);
-        removals = new RemovalGuard(context, board, localNode.diskId());
-        maintenance = new AcceptorMaintenance(context, proposer, broadcaster, board);
+                new IntentCoordinator(context, proposer, broadcaster, epochApplications, lateWrites, gossiper, lease);
+        bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher, livenessTable);
+        removals = new RemovalGuard(context, livenessTable, localNode.diskId());
+        maintenance = new AcceptorMaintenance(context, proposer, broadcaster, livenessTable);
         Consumer<ClusterMetadata> addressCheck = metadata -> {
-            NodeInfo recorded = metadata.getNodeByDiskId(bootstrap.candidate().diskId());
+            NodeInfo recorded = metadata.getNodeByDiskId(startup.candidate().diskId());
             if (recorded != null
-                    && !recorded.address().equals(bootstrap.candidate().address())) {
+                    && !recorded.address().equals(startup.candidate().address())) {
                 marker.recordStartElsewhere();
             }
         };
@@ -160,7 +161,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private void fetchFromSeedsIfIsolated(List<String> seeds) {
         List<NodeInfo> nodes = getMetadata().getNodes();
         boolean isAlone = nodes.size() > 1
-                && nodes.stream().noneMatch(node -> node.id() != localNode.id() && board.isAlive(node.id()));
+                && nodes.stream().noneMatch(node -> node.id() != localNode.id() && livenessTable.isAlive(node.id()));
         if (isAlone || !proposer.hasLiveMajority(getMetadata())) {
             seeds.forEach(seed -> fetcher.noticeEpoch(context.log().getHeadEpoch() + 1, seed));
         }
@@ -182,9 +183,9 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
             ClusterSettings settings,
             int shardCount,
             Consumer<ClusterMember> relocationListener) {
-        return new Bootstrap(controlLoop, rpc, fileSystem, directory, settings, shardCount)
+        return new NodeStartup(controlLoop, rpc, fileSystem, directory, settings, shardCount)
                 .run(marker)
-                .thenCompose(bootstrap -> new ClusterMember(controlLoop, rpc, settings, bootstrap, marker)
+                .thenCompose(startup -> new ClusterMember(controlLoop, rpc, settings, startup, marker)
                         .startMember(settings, relocationListener));
     }
 
@@ -228,21 +229,21 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
         AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard);
         foreignClusterCheck.startSeedProbes();
-        Activator.start(context, proposer, board);
+        Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
-        CreationTimeCorrector.start(context, proposer, board::isAlive);
+        CreationTimeCorrector.start(context, proposer, livenessTable::isAlive);
         confirmer.start();
         lateWrites.start();
         lateChanges.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
-        board.addListener((nodeId, status) -> {
+        livenessTable.addListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
             maintenance.scheduleCheck();
         });
         return gossiper.start().thenCompose(_ -> relocate(relocationListener)).thenApply(_ -> {
             if (!isMember(getMetadata())) {
-                throw Bootstrap.createExclusion(getMetadata());
+                throw NodeStartup.createExclusion(getMetadata());
             }
             context.log().addListener(this::stopIfRelocated);
             return this;
@@ -289,7 +290,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
             context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
         } else {
-            termination.completeExceptionally(Bootstrap.createExclusion(metadata));
+            termination.completeExceptionally(NodeStartup.createExclusion(metadata));
         }
     }
 
@@ -327,13 +328,13 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     @Override
     public void addStatusListener(StatusListener listener) {
-        board.addListener(listener);
+        livenessTable.addListener(listener);
     }
 
     @Override
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
-        if (change instanceof RingChange.ReportFilled report) {
-            return Futures.callOn(context.loop(), () -> fillReports.submitReport(report));
+        if (change instanceof RingChange.ReportBootstrapped report) {
+            return Futures.callOn(context.loop(), () -> bootstrapReports.submitReport(report));
         }
         return Futures.callOn(context.loop(), () -> waitForMembers(proposeGuarded(change, precondition)));
     }
@@ -395,26 +396,29 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
+    public CompletableFuture<List<String>> waitUntilQuorumsApplyEpoch(List<List<Integer>> replicaGroups, long epoch) {
         return Futures.callOn(
                 context.loop(),
-                () -> adoptions.waitUntilQuorumsAdopt(replicaGroups, epoch).thenCompose(this::confirmAdoptions));
+                () -> epochApplications
+                        .waitUntilQuorumsApplyEpoch(replicaGroups, epoch)
+                        .thenCompose(this::confirmEpochApplications));
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch) {
+    public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
         return Futures.callOn(
-                context.loop(), () -> adoptions.waitUntilMembersAdopt(epoch).thenCompose(this::confirmAdoptions));
+                context.loop(),
+                () -> epochApplications.waitUntilMembersApplyEpoch(epoch).thenCompose(this::confirmEpochApplications));
     }
 
     /** Precedes the response, so that a dropped name can be used again even if a node stops right after it. */
-    private CompletableFuture<List<String>> confirmAdoptions(List<String> silentAddresses) {
-        return confirmer.confirmAdoptions().thenApply(_ -> silentAddresses);
+    private CompletableFuture<List<String>> confirmEpochApplications(List<String> unresponsiveAddresses) {
+        return confirmer.confirmEpochApplications().thenApply(_ -> unresponsiveAddresses);
     }
 
     @Override
-    public CompletableFuture<List<String>> findSilentMembers(long epoch) {
-        return Futures.callOn(context.loop(), () -> adoptions.findSilentMembers(epoch));
+    public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch) {
+        return Futures.callOn(context.loop(), () -> epochApplications.findUnresponsiveMembers(epoch));
     }
 
     @Override
@@ -441,7 +445,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
         ClusterMetadata metadata = getMetadata();
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch()
                 || (!proposer.hasLiveMajority(metadata)
-                        && 2 * board.getDownNodeIds().size()
+                        && 2 * livenessTable.getDownNodeIds().size()
                                 >= metadata.getNodes().size());
     }
 
@@ -452,7 +456,7 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
 
     @Override
     public NodeStatus getNodeStatus(int nodeId) {
-        return board.getStatus(nodeId);
+        return livenessTable.getStatus(nodeId);
     }
 
     @Override
@@ -494,9 +498,9 @@ public final class ClusterMember implements ClusterService, MarkerVoter {
     }
 
     @Override
-    public CompletableFuture<ClusterStatus> getStatus() {
+    public CompletableFuture<MembershipStatus> getStatus() {
         return CompletableFuture.supplyAsync(
-                () -> ClusterStatus.collect(this, clockMonitor, acceptor.isFenced()), context.loop());
+                () -> MembershipStatus.collect(this, clockMonitor, acceptor.isFenced()), context.loop());
     }
 
     @Override

@@ -35,7 +35,7 @@ public interface ClusterService {
     void addStatusListener(StatusListener listener);
 
     /**
-     * Has the change decided. The result, which contains it, comes once every live node has adopted it or 1.5 probe
+     * Has the change decided. The result, which contains it, comes once every live node has applied it or 1.5 probe
      * intervals have passed, so a schema statement needs no further wait for agreement. Fails with {@link
      * ChangeFailedException}.
      */
@@ -47,11 +47,11 @@ public interface ClusterService {
     CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition);
 
     /**
-     * Like {@link #propose}, but a change that voids writes follows a {@link ChangeIntent}.
+     * Like {@link #propose}, but a change that invalidates writes follows a {@link ChangeIntent}.
      *
      * @param requiresAllMembers whether the change fails as UNAVAILABLE if a member is silent about the intent
      * @param sendNanos the monotonic time by which the client had sent the statement. The change fails as UNAVAILABLE if
-     *     it may void a write that began 2 probe intervals or more after the statement was sent.
+     *     it may invalidate a write that began 2 probe intervals or more after the statement was sent.
      * @param planned the metadata at the statement's arrival. If the same truncation or drop is decided after it, or is
      *     pending in it without a later write, that may be a speculative execution whose success ends the client's wait. The 2
      *     probe intervals then do not apply.
@@ -104,24 +104,24 @@ public interface ClusterService {
 
     /**
      * Completes once every majority of each of replicaGroups has a node that holds the epoch durably, or once {@link
-     * #waitUntilMembersAdopt} would succeed, with the addresses of the silent members. Fails with {@link
+     * #waitUntilMembersApplyEpoch} would succeed, with the addresses of the unresponsive members. Fails with {@link
      * ChangeFailedException}, as OUTCOME_UNKNOWN.
      */
-    CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch);
+    CompletableFuture<List<String>> waitUntilQuorumsApplyEpoch(List<List<Integer>> replicaGroups, long epoch);
 
     /**
-     * Completes with an empty list once no member is silent, and all but at most one hold the epoch
-     * durably. Completes with the addresses of the silent members as soon as one is
+     * Completes with an empty list once no member is unresponsive, and all but at most one hold the epoch
+     * durably. Completes with the addresses of the unresponsive members as soon as one is
      * known to be down, or after 10 probe intervals. Otherwise fails with {@link ChangeFailedException}.
      */
-    CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch);
+    CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch);
 
     /**
-     * Asks every member that is not declared dead. It is silent unless it answers that it holds the epoch durably, or
-     * refuses statements while it has an older schema or older roles. Completes within a few seconds, with the addresses
-     * of silent members; that list may be partial, but is empty only if there is none.
+     * Asks every member that is not declared dead. It is unresponsive unless it answers that it holds the epoch
+     * durably, or refuses statements while it has an older schema or older roles. Completes within a few seconds, with
+     * the addresses of unresponsive members; that list may be partial, but is empty only if there is none.
      */
-    CompletableFuture<List<String>> findSilentMembers(long epoch);
+    CompletableFuture<List<String>> findUnresponsiveMembers(long epoch);
 
     /**
      * Returns whether the other acceptors confirm that no epoch after this one was decided before the call. It does not
@@ -160,10 +160,10 @@ public interface ClusterService {
     /** Returns how far a trusted wall clock may have drifted since a peer confirmed it, or 0 if that was recent. */
     long getClockUncertaintyMicros();
 
-    /** Returns the clock of stamps, seals and watermarks. */
+    /** Returns the clock of HLC times, closed timestamps and watermarks. */
     ClusterClock getClock();
 
-    CompletableFuture<ClusterStatus> getStatus();
+    CompletableFuture<MembershipStatus> getStatus();
 
     /**
      * The operator's override for the permanent loss of a majority of acceptors: continues from the latest epoch that

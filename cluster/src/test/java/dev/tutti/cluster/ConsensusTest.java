@@ -142,15 +142,15 @@ class ConsensusTest {
     void fencesAcceptorWhoseDiskForgotDecidedEpoch() {
         TestCluster cluster = TestCluster.start(3);
         Node rolledBack = cluster.get(0);
-        Node witness = cluster.get(1);
+        Node thirdNode = cluster.get(1);
         Node uninformed = cluster.get(2);
         SimulatedDisk.Image image = rolledBack.machine.getDisk().createImage();
         cluster.isolate(List.of(uninformed));
-        witness.propose(createKeyspace("first", 3));
+        thirdNode.propose(createKeyspace("first", 3));
         rolledBack.machine.losePower();
         rolledBack.machine.getDisk().restore(image);
         cluster.simulation.getNetwork().heal();
-        cluster.isolate(List.of(witness));
+        cluster.isolate(List.of(thirdNode));
         rolledBack.start();
 
         assertThat(uninformed.getFailureReason(createKeyspace("second", 3))).isEqualTo(Reason.UNAVAILABLE);
@@ -216,7 +216,7 @@ class ConsensusTest {
     }
 
     @Test
-    void letsRunningAcceptorVouchWhenThirdStaysDown() {
+    void letsRunningAcceptorAttestWhenThirdStaysDown() {
         TestCluster cluster = TestCluster.start(3);
         cluster.get(2).machine.losePower();
         cluster.get(1).machine.losePower();
@@ -270,12 +270,12 @@ class ConsensusTest {
         var replicaGroups = metadata.getKeyspaces().getFirst().listReplicaGroups();
         long epoch = metadata.getEpoch();
         cluster.isolate(List.of(cluster.get(0)));
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(replicaGroups, epoch)))
+        assertThat(cluster.waitForFailure(service.waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
                 .isInstanceOf(ChangeFailedException.class);
 
         cluster.simulation.getNetwork().heal();
         cluster.get(2).machine.losePower();
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsAdopt(replicaGroups, epoch)))
+        assertThat(cluster.waitForFailure(service.waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
                 .isNull();
     }
 

@@ -1,7 +1,7 @@
 package dev.tutti.cluster;
 
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
-import static dev.tutti.cluster.TestMetadata.reportAllFills;
+import static dev.tutti.cluster.TestMetadata.reportAllBootstraps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,7 +66,7 @@ class MembershipTest {
         joiner.getService().setLocalStatus(NodeStatus.SERVING);
         cluster.runForSeconds(30);
 
-        assertThat(observer.getMetadata().getFillTasks(joiner.getId())).isNotEmpty();
+        assertThat(observer.getMetadata().getBootstrapTasks(joiner.getId())).isNotEmpty();
         assertThat(observer.getMetadata().getEpoch()).isEqualTo(admissionEpoch + 1);
     }
 
@@ -84,13 +84,13 @@ class MembershipTest {
 
         cluster.waitUntil(
                 TIMEOUT,
-                () -> !observer.getMetadata().getFillTasks(early.getId()).isEmpty());
-        assertThat(observer.getMetadata().getFillTasks(late.getId())).isEmpty();
+                () -> !observer.getMetadata().getBootstrapTasks(early.getId()).isEmpty());
+        assertThat(observer.getMetadata().getBootstrapTasks(late.getId())).isEmpty();
 
         late.getService().setLocalStatus(NodeStatus.SERVING);
         cluster.waitUntil(
                 Duration.ofSeconds(3),
-                () -> !observer.getMetadata().getFillTasks(late.getId()).isEmpty());
+                () -> !observer.getMetadata().getBootstrapTasks(late.getId()).isEmpty());
     }
 
     @Test
@@ -323,7 +323,7 @@ class MembershipTest {
         assertThat(leaver.getMetadata().requireNode(leaver.getId()).state()).isEqualTo(NodeState.LEAVING);
 
         cluster.get(0)
-                .propose(reportAllFills(
+                .propose(reportAllBootstraps(
                         cluster.get(0).getMetadata(), cluster.get(0).getId()));
 
         assertThat(cluster.waitForFailure(leaver.getService().getTermination())).isNull();

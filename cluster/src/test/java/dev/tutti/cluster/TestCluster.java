@@ -222,7 +222,7 @@ final class TestCluster {
     }
 
     private void recordEpoch(ClusterMetadata metadata) {
-        long hash = Bytes.computeHash(Cbor.encode(metadata.getSnapshot()));
+        long hash = Bytes.computeHash(Cbor.encode(metadata.getCheckpoint()));
         String key = metadata.getIdentity().id() + "@" + metadata.getEpoch();
         assertThat(hash).as("content of %s", key).isEqualTo(hashesByEpoch.computeIfAbsent(key, _ -> hash));
     }

@@ -61,11 +61,11 @@ public final class TestMetadata {
                         admitted.getNodes().stream().map(NodeInfo::id).toList()));
     }
 
-    public static RingChange.ReportFilled reportAllFills(ClusterMetadata metadata, int nodeId) {
-        return new RingChange.ReportFilled(
+    public static RingChange.ReportBootstrapped reportAllBootstraps(ClusterMetadata metadata, int nodeId) {
+        return new RingChange.ReportBootstrapped(
                 nodeId,
-                metadata.getFillTasks(nodeId).stream()
-                        .map(task -> new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version()))
+                metadata.getBootstrapTasks(nodeId).stream()
+                        .map(task -> new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version()))
                         .toList());
     }
 
@@ -74,7 +74,7 @@ public final class TestMetadata {
                 metadata,
                 metadata.getNodes().stream()
                         .map(NodeInfo::id)
-                        .map(nodeId -> reportAllFills(metadata, nodeId))
+                        .map(nodeId -> reportAllBootstraps(metadata, nodeId))
                         .filter(report -> !report.ranges().isEmpty())
                         .toArray(MetadataChange[]::new));
     }

@@ -9,9 +9,9 @@ package dev.tutti.cql;
  * @param maxInFlightRequestsPerShard requests beyond this count are answered with Overloaded
  * @param maxPageBytes a page ends early once it has this size; an unpaged result fails at 16 times this size
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
- * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that void writes succeed once quorums know
- *     them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges writes
- *     below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
+ * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that invalidate writes succeed once quorums
+ *     know them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges
+ *     writes below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
  *     journal/bugs/schema/cut-off-node-old-schema.md
  * @param allowPartialWritesInLargeResults skips the check of a response that needs several reads of one partition, so
  *     that it takes half the time and never fails under writes. Off, because the response can then show part of a write.

@@ -256,7 +256,7 @@ class AccessControlTest {
     }
 
     @Test
-    void requiresSchemaRightsForTypes() {
+    void requiresSchemaPermissionsForTypes() {
         List<String> statements = List.of("CREATE TYPE ks.u (a int)", "ALTER TYPE ks.u ADD b int", "DROP TYPE ks.u");
         administrator.run("GRANT SELECT, MODIFY ON KEYSPACE ks TO app");
         TestClient client = logIn("app", "secret");

@@ -1,7 +1,7 @@
 package dev.tutti.cql;
 
 import dev.tutti.cluster.ClusterService;
-import dev.tutti.cluster.ClusterStatus;
+import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.change.ChangeFailedException;
@@ -112,17 +112,17 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilQuorumsAdopt(List<List<Integer>> replicaGroups, long epoch) {
+    public CompletableFuture<List<String>> waitUntilQuorumsApplyEpoch(List<List<Integer>> replicaGroups, long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 
     @Override
-    public CompletableFuture<List<String>> waitUntilMembersAdopt(long epoch) {
+    public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 
     @Override
-    public CompletableFuture<List<String>> findSilentMembers(long epoch) {
+    public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 
@@ -207,7 +207,7 @@ final class InMemoryCluster implements ClusterService {
     }
 
     @Override
-    public CompletableFuture<ClusterStatus> getStatus() {
+    public CompletableFuture<MembershipStatus> getStatus() {
         throw new UnsupportedOperationException();
     }
 

@@ -18,8 +18,8 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -36,7 +36,7 @@ import java.util.function.Supplier;
 
 /**
  * One copy of all data, which uses the freedoms of the {@link DataService} contract at random: it answers at once or
- * later and out of order, and ends reads and listings early.
+ * later and out of order, and ends reads and range scans early.
  */
 final class InMemoryDataService implements DataService {
 
@@ -117,7 +117,7 @@ final class InMemoryDataService implements DataService {
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
         respond(mutation.key(), callback, () -> {
-            mutation.assignStamp(generateTimestamp());
+            mutation.assignHlcTime(generateTimestamp());
             mutations.add(mutation);
             if (areWritesApplied) {
                 apply(mutation);
@@ -207,7 +207,7 @@ final class InMemoryDataService implements DataService {
 
     @Override
     public void listPartitions(
-            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         var start = new PartitionKey(command.tableId(), command.firstToken(), Bytes.EMPTY);
         int limit = 1 + loop.getRandom().nextInt(Math.min(command.rowLimit(), 1_000));
         respond(start, callback, () -> {

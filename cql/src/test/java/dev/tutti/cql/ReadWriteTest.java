@@ -62,7 +62,7 @@ class ReadWriteTest {
                 .isEqualTo(expectedRows);
     }
 
-    /** The values that are left out exceed what one read or listing passes. */
+    /** The values that are left out exceed what one read or range scan passes. */
     @Test
     void returnsRowsWhoseOnlyCellsAreLargeAndUnselected() {
         String body = "x".repeat(ReadResultBuilder.MAX_OMITTED_VALUE_BYTES / 2);

@@ -19,8 +19,8 @@ import dev.tutti.cql.types.Values;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.lang.management.ManagementFactory;
@@ -139,7 +139,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
 
     @Override
     public void listPartitions(
-            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         throw new UnsupportedOperationException();
     }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.bench.Benchmark;
 import dev.tutti.bench.client.ConnectionSettings;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.report.Report;
@@ -75,7 +75,7 @@ final class CheckedLoad {
                         .total()
                         .errorCounts());
                 if (step.killsNode()) {
-                    errors.remove(Failures.CLOSED_CONNECTION);
+                    errors.remove(DriverErrors.CLOSED_CONNECTION);
                 }
                 run.require(errors.isEmpty(), "client errors in step " + step.name() + ": " + errors);
             }

@@ -44,7 +44,7 @@ class ConvergenceTest {
     }
 
     @Test
-    void hintsAloneRepairAnOutageShorterThanTheSealMargin() throws Exception {
+    void hintsAloneRepairAnOutageShorterThanTheClosedTimestampMargin() throws Exception {
         var settings = Map.of("anti_entropy.enabled", "false", "anti_entropy.seal_margin", "5m");
         try (var cluster = TestCluster.start("hints", 3, settings, false)) {
             var table = new KeyValueTable(cluster);

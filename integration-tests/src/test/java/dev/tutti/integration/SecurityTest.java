@@ -60,7 +60,7 @@ class SecurityTest {
     }
 
     @Test
-    void roleHasOnlyItsRightsAndNoPasswordIsLogged() throws Exception {
+    void roleHasOnlyItsPermissionsAndNoPasswordIsLogged() throws Exception {
         String password = "correct horse battery";
         cluster.runCql("CREATE ROLE reader WITH PASSWORD = '" + password + "' AND LOGIN = true;"
                         + " GRANT SELECT ON KEYSPACE test TO reader")

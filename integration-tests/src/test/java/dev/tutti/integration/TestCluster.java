@@ -7,8 +7,8 @@ import com.datastax.oss.driver.api.core.CqlSessionBuilder;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
 import dev.tutti.cli.admin.Statuses;
-import dev.tutti.cli.local.ClusterLayout;
 import dev.tutti.cli.local.LocalCluster;
+import dev.tutti.cli.local.LocalClusterLayout;
 import dev.tutti.cli.local.LocalNode;
 import dev.tutti.cli.support.Sessions;
 import dev.tutti.server.api.AdminClient;
@@ -41,7 +41,7 @@ final class TestCluster implements AutoCloseable {
     private final Path directory;
     private volatile LocalCluster local;
 
-    private TestCluster(Path directory, ClusterLayout layout) throws IOException, GeneralSecurityException {
+    private TestCluster(Path directory, LocalClusterLayout layout) throws IOException, GeneralSecurityException {
         this.directory = directory;
         local = LocalCluster.create(directory, layout, false);
     }
@@ -57,7 +57,7 @@ final class TestCluster implements AutoCloseable {
         Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
         var cluster = new TestCluster(
                 Files.createTempDirectory(parent, name + "-"),
-                new ClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
+                new LocalClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
         try {
             cluster.local.start();
             return cluster;
@@ -98,8 +98,8 @@ final class TestCluster implements AutoCloseable {
     }
 
     private void changeLayout(int nodeCount, String subnet) throws IOException, GeneralSecurityException {
-        ClusterLayout old = local.getLayout();
-        var layout = new ClusterLayout(
+        LocalClusterLayout old = local.getLayout();
+        var layout = new LocalClusterLayout(
                 nodeCount, old.rackCount(), subnet, old.settings(), old.cpuLists(), old.heapSize(), old.isSecure());
         local = LocalCluster.create(directory, layout, false);
     }

@@ -8,7 +8,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.convergence.ConvergenceResharder;
-import dev.tutti.replication.convergence.recovery.MarkerChecks;
+import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.request.Coordinator;
 import dev.tutti.replication.request.DataService;
@@ -42,7 +42,7 @@ public final class DataNode {
     private final Rpc controlRpc;
     private final ClusterMember cluster;
     private final BackgroundController controller;
-    private final List<Shard> shards;
+    private final List<DataShard> shards;
     private final List<DataService> dataServices;
     private final SnapshotService snapshots;
     private final RestoreService restores;
@@ -52,18 +52,19 @@ public final class DataNode {
             Rpc controlRpc,
             ClusterMember cluster,
             BackgroundController controller,
-            List<Shard> shards) {
+            List<DataShard> shards) {
         controlLoop = environment.control().eventLoop();
         this.controlRpc = controlRpc;
         this.cluster = cluster;
         this.controller = controller;
         this.shards = shards;
-        List<Coordinator> coordinators = shards.stream().map(Shard::coordinator).toList();
+        List<Coordinator> coordinators =
+                shards.stream().map(DataShard::coordinator).toList();
         dataServices = IntStream.range(0, shards.size())
                 .<DataService>mapToObj(index -> new ShardRouter(
                         coordinators, index, cluster.getMetadata().getRangeCount()))
                 .toList();
-        List<ShardContext> contexts = shards.stream().map(Shard::context).toList();
+        List<ShardContext> contexts = shards.stream().map(DataShard::context).toList();
         snapshots = new SnapshotService(
                 cluster,
                 contexts,
@@ -109,7 +110,7 @@ public final class DataNode {
             NodeEnvironment environment, NodeSettings settings, ClusterMember cluster) {
         Path identityFile = environment.dataDirectory().resolve("cluster").resolve("identity");
         EventLoop controlLoop = environment.control().eventLoop();
-        var markerChecks = new MarkerChecks(
+        var markerChecks = new DiskMarkerChecks(
                 cluster,
                 controlLoop.getClock(),
                 settings.convergence(),
@@ -141,9 +142,9 @@ public final class DataNode {
                         .mapToObj(index -> new NodeStorage.Host(
                                 environment.shards().get(index).eventLoop(), schedulers.get(index)))
                         .toList());
-        BiFunction<Integer, StorageEngine, CompletableFuture<Shard>> startShard = (index, engine) -> Futures.callOn(
+        BiFunction<Integer, StorageEngine, CompletableFuture<DataShard>> startShard = (index, engine) -> Futures.callOn(
                         environment.shards().get(index).eventLoop(),
-                        () -> Shard.start(
+                        () -> DataShard.start(
                                 environment, index, settings, cluster, schedulers.get(index), engine, disk, suspicions))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -248,7 +249,7 @@ public final class DataNode {
                 .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
-    private <T> CompletableFuture<List<T>> callOnShards(Function<Shard, CompletableFuture<T>> operation) {
+    private <T> CompletableFuture<List<T>> callOnShards(Function<DataShard, CompletableFuture<T>> operation) {
         return Futures.collect(shards.stream()
                 .map(shard -> Futures.callOn(shard.context().loop(), () -> operation.apply(shard)))
                 .toList());

@@ -29,13 +29,13 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
         rolesEpoch = current.getEpoch();
     }
 
-    /** Returns the adopted epoch, which changes only in {@link #refresh}. */
+    /** Returns the applied epoch, which changes only in {@link #refresh}. */
     @Override
     public ClusterMetadata get() {
         return current;
     }
 
-    /** Adopts the node's latest epoch, so that this shard is not behind the one that routed a request to it. */
+    /** Applies the node's latest epoch, so that this shard is not behind the one that routed a request to it. */
     public ClusterMetadata refresh() {
         ClusterMetadata latest = cluster.getMetadata();
         if (latest.getEpoch() > current.getEpoch()) {
@@ -53,7 +53,7 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
 
     /** Returns the fence of a request that this shard routes now to the given replicas. */
     public Fence createFence(ReplicaSet replicas) {
-        long schemaEpoch = current.getSnapshot().schema().modificationEpoch();
+        long schemaEpoch = current.getCheckpoint().schema().modificationEpoch();
         return new Fence(current.getEpoch(), replicas.version(), Math.max(schemaEpoch, rolesEpoch));
     }
 
@@ -61,7 +61,7 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
         listeners.add(listener);
     }
 
-    /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was adopted. */
+    /** Completes on the shard's loop with whether the epoch, which the node at sourceAddress has, was applied. */
     public CompletableFuture<Boolean> fetchEpoch(long epoch, String sourceAddress) {
         return cluster.fetchEpoch(epoch, sourceAddress)
                 .handleAsync((_, _) -> refresh().getEpoch() >= epoch, loop);

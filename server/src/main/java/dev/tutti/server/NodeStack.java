@@ -12,7 +12,7 @@ import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.internode.InternodeNetwork;
 import dev.tutti.server.monitoring.RequestMonitor;
-import dev.tutti.server.runtime.MarkerFiles;
+import dev.tutti.server.runtime.DiskMarkerFiles;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.security.PasswordAuthenticator;
@@ -103,7 +103,7 @@ public final class NodeStack implements AutoCloseable {
         network.listen();
         marker = isMarkerDisabled
                 ? DiskMarker.createVolatile()
-                : MarkerFiles.openMarker(
+                : DiskMarkerFiles.openMarker(
                         fileSystem,
                         configuration.node().markerDirectory(),
                         configuration.node().listenAddress(),

@@ -16,7 +16,7 @@ import dev.tutti.server.admin.AdminServer;
 import dev.tutti.server.admin.AdminTarget;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
@@ -46,8 +46,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One running node, through the states of {@link NodeState}. A life-cycle thread starts it, does its periodic blocking
- * work, and shuts it down. Thread-safe.
+ * One running node, through the states of {@link ProcessState}. A life-cycle thread starts it, does its periodic
+ * blocking work, and shuts it down. Thread-safe.
  */
 public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts {
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
@@ -80,7 +80,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private final StopSignal stopSignal = new StopSignal();
 
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
-    private volatile NodeState state = NodeState.STARTING;
+    private volatile ProcessState state = ProcessState.STARTING;
     private volatile @Nullable Member member;
     private volatile @Nullable Relocation relocation;
     private volatile @Nullable ClientListener clientListener;
@@ -185,11 +185,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     @Override
     public synchronized void drain() {
         ClientListener listener = clientListener;
-        if (listener == null || state != NodeState.SERVING) {
-            state = state == NodeState.STOPPED ? state : NodeState.DRAINED;
+        if (listener == null || state != ProcessState.SERVING) {
+            state = state == ProcessState.STOPPED ? state : ProcessState.DRAINED;
             return;
         }
-        state = NodeState.DRAINING;
+        state = ProcessState.DRAINING;
         Services services = requireMember().services();
         boolean isAccepting = services.cql().expectsConnectionsWhileDraining();
         if (!isAccepting) {
@@ -212,7 +212,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         } while (!isComplete && !stopSignal.isRaised() && System.nanoTime() - drainStartNanos < timeoutNanos);
         listener.stopAccepting();
         services.cql().refuseRequests();
-        state = NodeState.DRAINED;
+        state = ProcessState.DRAINED;
         LOGGER.info(isComplete ? "Drained" : "Drained, but some clients are still connected");
     }
 
@@ -224,7 +224,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     }
 
     @Override
-    public NodeState getState() {
+    public ProcessState getState() {
         return state;
     }
 
@@ -392,12 +392,12 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                     demand,
                     WarmUp.computeDeadlineNanos(configuration, demand, startNanos),
                     dataDirectory.getPath().resolve("warm-up"),
-                    () -> stopSignal.isRaised() || state != NodeState.STARTING);
+                    () -> stopSignal.isRaised() || state != ProcessState.STARTING);
         }
     }
 
     private synchronized void openClientPort(Services services) throws IOException {
-        if (state != NodeState.STARTING || stopSignal.isRaised()) {
+        if (state != ProcessState.STARTING || stopSignal.isRaised()) {
             return;
         }
         clientListener = stack.openClientPort(
@@ -405,7 +405,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 Sockets.createAddress(
                         configuration.node().listenAddress(),
                         configuration.cql().clientPort()));
-        state = NodeState.SERVING;
+        state = ProcessState.SERVING;
         LOGGER.info(
                 "Serving CQL on {} port {} after {} ms; shards={}, admin port {}",
                 configuration.node().listenAddress(),
@@ -433,7 +433,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     private void releaseResources() {
         synchronized (this) {
-            state = NodeState.STOPPED;
+            state = ProcessState.STOPPED;
         }
         stack.close();
         try {

@@ -12,7 +12,7 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.runtime.Sockets;
@@ -237,7 +237,7 @@ class TuttiServerTest {
             admin.call(AdminEndpoint.DRAIN);
 
             assertThat(admin.isReady()).isFalse();
-            assertThat(admin.call(AdminEndpoint.NODE).state()).isEqualTo(NodeState.DRAINED);
+            assertThat(admin.call(AdminEndpoint.NODE).state()).isEqualTo(ProcessState.DRAINED);
             assertThat(fetch("/health/live")).startsWith("HTTP/1.1 200");
         }
     }

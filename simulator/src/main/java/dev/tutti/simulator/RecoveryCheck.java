@@ -11,7 +11,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.Operation.Outcome;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import dev.tutti.storage.StorageException;
 import java.time.Duration;
 import java.util.List;
@@ -25,19 +25,19 @@ import org.slf4j.LoggerFactory;
 final class RecoveryCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryCheck.class);
 
-    /** How far the stamp of a write may be ahead of the true time, in multiples of maxClockOffset. */
-    private static final int MAX_STAMP_ERROR_FACTOR = 2;
+    /** How far the HLC time of a write may be ahead of the true time, in multiples of maxClockOffset. */
+    private static final int MAX_HLC_TIME_ERROR_FACTOR = 2;
 
     private final SimulatedCluster cluster;
-    private final Workload workload;
+    private final RandomWorkload workload;
 
-    RecoveryCheck(SimulatedCluster cluster, Workload workload) {
+    RecoveryCheck(SimulatedCluster cluster, RandomWorkload workload) {
         this.cluster = cluster;
         this.workload = workload;
     }
 
     /** Checks the invariants that need no recovery, unless a scan meets a damaged file. */
-    void checkCopies() {
+    void checkReplicas() {
         var _ = inspectReplicas(inspector -> {
             inspector.requireSoundWatermarks();
             inspector.recordPossibleReads(cluster.getHistory());
@@ -52,10 +52,11 @@ final class RecoveryCheck {
                 workload.getPendingCount() == 0 ? Optional.empty() : Optional.of("a request has not been answered"));
         cluster.getHistory().check();
         Duration maxClockOffset = cluster.getLayout().settings().cluster().maxClockOffset();
-        long maxStampMicros = cluster.getTrueWallMicros() + MAX_STAMP_ERROR_FACTOR * maxClockOffset.toNanos() / 1_000;
-        cluster.waitUntilNone(() -> cluster.findUnsettledState(maxStampMicros)
+        long maxHlcTimeMicros =
+                cluster.getTrueWallMicros() + MAX_HLC_TIME_ERROR_FACTOR * maxClockOffset.toNanos() / 1_000;
+        cluster.waitUntilNone(() -> cluster.findUnsettledState(maxHlcTimeMicros)
                 .or(() -> inspectReplicas(inspector -> {
-                    inspector.requireIdenticalCopies();
+                    inspector.requireIdenticalReplicas();
                     return Optional.empty();
                 })));
     }
@@ -86,7 +87,7 @@ final class RecoveryCheck {
         var cell = new Cell(Cell.ROW_COUNT - 1, Cell.FIRST_COLUMN, Cell.NO_PATH);
         return workload.connect(node)
                 .write(
-                        Workload.createKey(table.id(), 0),
+                        RandomWorkload.createKey(table.id(), 0),
                         ConsistencyLevel.ALL,
                         timestamp -> List.of(Atom.ofCellTombstone(cell, timestamp)))
                 .thenApply(outcome -> outcome == Outcome.ACKNOWLEDGED);

@@ -5,7 +5,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.History;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import dev.tutti.testkit.simulation.SimulatedNetwork;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
@@ -48,7 +48,7 @@ public final class ScaleRun implements Runnable {
         cluster.waitUntilSettled(cluster.getTrueWallMicros());
         measure(cluster, "idle", () -> simulation.runFor(IDLE_PERIOD));
 
-        var workload = new Workload(cluster, KEY_COUNT, BURST_INTERVAL);
+        var workload = new RandomWorkload(cluster, KEY_COUNT, BURST_INTERVAL);
         workload.start();
         SimulatedNode deadNode = cluster.getNodes().getLast();
         measure(cluster, "declare a dead node down on every node", () -> detectFailure(cluster, deadNode));
@@ -106,7 +106,7 @@ public final class ScaleRun implements Runnable {
 
     private static void printPlacement(ClusterMetadata before, ClusterMetadata after) {
         int keyspaceId = after.getKeyspaces().getFirst().id();
-        var copyCounts = new int[after.getSnapshot().topology().nextNodeId()];
+        var copyCounts = new int[after.getCheckpoint().topology().nextNodeId()];
         int movedCount = 0;
         for (int range = 0; range < after.getRangeCount(); range++) {
             ReplicaSet oldReplicas = before.getReplicaSet(keyspaceId, range);

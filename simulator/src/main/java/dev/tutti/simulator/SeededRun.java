@@ -8,7 +8,7 @@ import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
@@ -61,7 +61,7 @@ public final class SeededRun {
     private static void runPhases(Simulation simulation, FaultProfile profile, History history) {
         RandomGenerator random = simulation.createRandom();
         ClusterLayout layout = Layouts.drawLayout(random);
-        while (profile.favoursOldDisks() && !FaultSchedule.canLoseCopy(layout)) {
+        while (profile.favoursOldDisks() && !FaultSchedule.canLoseReplica(layout)) {
             layout = Layouts.drawLayout(random);
         }
         var cluster = new SimulatedCluster(
@@ -69,7 +69,7 @@ public final class SeededRun {
         LOGGER.info("{}", cluster.getLayout());
         cluster.form();
 
-        var workload = new Workload(
+        var workload = new RandomWorkload(
                 cluster,
                 random.nextInt(2, random.nextInt(4) == 0 ? 100 : 20),
                 Duration.ofMillis(random.nextInt(25, 150)));
@@ -86,7 +86,7 @@ public final class SeededRun {
         for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
             simulation.runFor(INSPECTION_INTERVAL);
             if (inspectsReplicas) {
-                recovery.checkCopies();
+                recovery.checkReplicas();
             }
         }
         LOGGER.info("healing");

@@ -36,15 +36,15 @@ public interface RetentionPolicy {
     /** Returns true only for a table known to be dropped, never for one that is not known yet. */
     boolean isTableDropped(int tableId);
 
-    /** A dropped column's atoms are removed once their stamp is at or below the watermark. */
+    /** A dropped column's atoms are removed once their HLC time is at or below the watermark. */
     boolean isColumnDropped(int tableId, int columnId);
 
-    /** Returns the stamp at or below which every replica has every atom, or {@link #NONE}. */
+    /** Returns the HLC time at or below which every replica has every atom, or {@link #NONE}. */
     long getWatermark(int tableId, int range);
 
     /**
      * Returns the watermark minus the grace period, or {@link #NONE} to pause purging. A tombstone or expiring cell may
-     * be purged if its stamp, timestamp and expiry are at or below it.
+     * be purged if its HLC time, timestamp and expiry are at or below it.
      */
     long getPurgeHorizon(int tableId, int range);
 

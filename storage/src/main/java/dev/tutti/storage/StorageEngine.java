@@ -1,8 +1,8 @@
 package dev.tutti.storage;
 
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.storage.snapshot.CapturedView;
 import java.io.IOException;
@@ -83,11 +83,11 @@ public interface StorageEngine {
     void read(ReadCommand command, ReadCallback callback);
 
     /**
-     * Answers with a {@link dev.tutti.core.data.RangeListing} of the partitions above command's key in scope. Each
+     * Answers with a {@link dev.tutti.core.data.RangeScan} of the partitions above command's key in scope. Each
      * has the result of command, which must select all rows in ascending order, for a limit of at least one row. The
-     * listing ends at scope's row limit or earlier. The callback runs as for {@link #read}.
+     * range scan ends at scope's row limit or earlier. The callback runs as for {@link #read}.
      */
-    void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback);
+    void listPartitions(ReadCommand command, RangeScanScope scope, ReadCallback callback);
 
     /** Opens a scanner, without I/O, that sees at least everything visible now. The caller must close it. */
     PartitionScanner openScanner(ScanRequest request);
@@ -99,8 +99,8 @@ public interface StorageEngine {
     CompletableFuture<List<PartitionScanner>> openFrozenScanners(List<ScanRequest> requests);
 
     /**
-     * Like {@link #openScanner}, but leaves to be shipped the files that lie mostly within request, if that selects all stamps
-     * and they have at least minShippedBytes in all.
+     * Like {@link #openScanner}, but leaves to be shipped the files that lie mostly within request, if that selects all
+     * HLC times and they have at least minShippedBytes in all.
      */
     Export openExport(ScanRequest request, long minShippedBytes);
 
@@ -121,13 +121,13 @@ public interface StorageEngine {
     CapturedView captureView(List<ScanRequest> requests, String namePrefix);
 
     /**
-     * Hides, in the tables and ranges, the atoms with a stamp at or below maxStamp that were written or ingested before
-     * this call; later ones are unaffected. Takes effect when the future completes, durably. It costs one flush, so
-     * pass many ranges in one call.
+     * Hides, in the tables and ranges, the atoms with an HLC time at or below maxHlcTime that were written or ingested
+     * before this call; later ones are unaffected. Takes effect when the future completes, durably. It costs one flush,
+     * so pass many ranges in one call.
      *
      * @param tableIds null for all tables
      */
-    CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxStamp);
+    CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxHlcTime);
 
     /** Completes once all earlier writes are in sorted files. */
     CompletableFuture<Void> flush();

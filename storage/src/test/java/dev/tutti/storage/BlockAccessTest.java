@@ -91,7 +91,7 @@ class BlockAccessTest {
                 List.of(createInsert(keys.getFirst(), 0, 1), createInsert(keys.getLast(), 0, 1, createLargeValue())));
 
         try (PartitionScanner scanner = fixture.engine.openScanner(
-                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             assertThat(scanner.nextPartition()).isTrue();
 
             assertThat(scanner.getReadBytes()).isLessThan(LARGE_VALUE_BYTES);
@@ -107,7 +107,7 @@ class BlockAccessTest {
                 .toList());
 
         try (PartitionScanner scanner = fixture.engine.openScanner(
-                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             assertThat(scanner.nextPartition()).isTrue();
             assertThat(scanner.nextPartition()).isTrue();
 

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class CapturedViewTest {
     private static final ScanRequest ALL_ROWS =
-            new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null);
+            new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null);
 
     private final NodeFixture node = new NodeFixture(1, 1, EngineFixture.createManualFlushSettings());
 

@@ -39,25 +39,26 @@ class DeletedRowsTest {
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
-    void readsRowBehindDeletedRowsFromOneBlock(long repairedStamp) {
-        assertFewBlocksAfterFirstRead(repairedStamp, row -> createDelete(KEY, createRowKey(row), 1));
+    void readsRowBehindDeletedRowsFromOneBlock(long repairedHlcTime) {
+        assertFewBlocksAfterFirstRead(repairedHlcTime, row -> createDelete(KEY, createRowKey(row), 1));
     }
 
     @ParameterizedTest
     @ValueSource(longs = {0, 1})
-    void readsRowBehindRangeTombstonesFromOneBlock(long repairedStamp) {
+    void readsRowBehindRangeTombstonesFromOneBlock(long repairedHlcTime) {
         assertFewBlocksAfterFirstRead(
-                repairedStamp, row -> createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(row, row + 1)), 1));
+                repairedHlcTime,
+                row -> createDelete(KEY, RowKeys.createRangeTombstoneKey(createSlice(row, row + 1)), 1));
     }
 
-    private void assertFewBlocksAfterFirstRead(long repairedStamp, IntFunction<Mutation> createDeletion) {
+    private void assertFewBlocksAfterFirstRead(long repairedHlcTime, IntFunction<Mutation> createDeletion) {
         int deletedCount = 1_500;
         Mutation insert = createInsert(KEY, deletedCount, 1);
         var mutations = new ArrayList<>(List.of(insert));
         IntStream.range(0, deletedCount).mapToObj(createDeletion).forEach(mutations::add);
         fixture.writeFile(mutations);
         var command =
-                new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0).withVisibility(List.of(), repairedStamp, 1);
+                new ReadCommand(KEY, List.of(RowSlice.ALL), false, 1, 0).withVisibility(List.of(), repairedHlcTime, 1);
         ReadResult firstResult = fixture.await(fixture.startRead(command));
         fixture.write(createInsert(KEY, deletedCount + 1, 2));
         long blockCount = fixture.engine.getStatistics().readBlockCount();
@@ -66,7 +67,7 @@ class DeletedRowsTest {
 
         assertThat(result.rows()).isEqualTo(insert.rows());
         assertThat(result.omittedHash()).isEqualTo(firstResult.omittedHash());
-        assertThat(result.omittedHash() == 0).isEqualTo(repairedStamp == 1);
+        assertThat(result.omittedHash() == 0).isEqualTo(repairedHlcTime == 1);
         assertThat(fixture.engine.getStatistics().readBlockCount() - blockCount).isLessThanOrEqualTo(1);
     }
 
@@ -103,7 +104,9 @@ class DeletedRowsTest {
         return IntStream.range(0, 40);
     }
 
-    /** Timestamps are unrelated to stamps, and the reads' watermarks, clocks and dropped columns go back and forth. */
+    /**
+     * Timestamps are unrelated to HLC times, and the reads' watermarks, clocks and dropped columns go back and forth.
+     */
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("listSeeds")
     void matchesReferenceStoreWhileRowsAreDeletedAndRewritten(int seed) {
@@ -121,7 +124,7 @@ class DeletedRowsTest {
                 if (second % 300 > 100 && random.nextInt(10) > 0) {
                     // The watermark stands still.
                     command = command.withVisibility(
-                            command.hiddenColumnIds(), second / 300 * 300L * SECOND, command.repairedStamp());
+                            command.hiddenColumnIds(), second / 300 * 300L * SECOND, command.repairedHlcTime());
                 }
                 ReadResult expected = model.read(command);
                 checks.add(fixture.startRead(command).thenAccept(actual -> {
@@ -166,7 +169,7 @@ class DeletedRowsTest {
         } else {
             mutation = createInsert(KEY, row, timestamp);
         }
-        mutation.assignStamp(second * SECOND);
+        mutation.assignHlcTime(second * SECOND);
         return mutation;
     }
 

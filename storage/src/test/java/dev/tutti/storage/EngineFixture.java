@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
@@ -162,7 +162,7 @@ final class EngineFixture {
         return captureResult(callback -> engine.read(command, callback));
     }
 
-    CompletableFuture<ReadResult> startListing(ReadCommand command, ListingScope scope) {
+    CompletableFuture<ReadResult> startRangeScan(ReadCommand command, RangeScanScope scope) {
         return captureResult(callback -> engine.listPartitions(command, scope, callback));
     }
 
@@ -192,7 +192,7 @@ final class EngineFixture {
     }
 
     SortedMap<PartitionKey, byte[]> scanAll() throws StorageException {
-        return scan(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null));
+        return scan(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null));
     }
 
     SortedMap<PartitionKey, byte[]> scan(ScanRequest request) throws StorageException {

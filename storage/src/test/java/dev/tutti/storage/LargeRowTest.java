@@ -66,7 +66,7 @@ class LargeRowTest {
     void scansRowInBoundedFragments() throws StorageException {
         int scannedBytes = 0;
         try (PartitionScanner scanner = fixture.engine.openScanner(
-                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             for (scanner.nextPartition();
                     scanner.nextRow();
                     scannedBytes += scanner.getRow().rowLength()) {

@@ -34,7 +34,7 @@ class LargeValueRetentionTest {
         var _ = writeLargeValue();
 
         try (PartitionScanner scanner = fixture.engine.openScanner(
-                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             assertThat(scanner.estimateMemoryBytes()).isGreaterThanOrEqualTo(5L * VALUE_BYTES);
         }
     }

@@ -6,11 +6,11 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.PartitionTombstones;
-import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.RangeScan;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
@@ -108,8 +108,9 @@ class ManyRangeTombstonesTest {
                             .mapToLong(row -> row >= 99 && row < 8_700 ? 4 : 2)
                             .toArray());
         }
-        ReadResult listing = large.await(large.startListing(listAll, new ListingScope(EngineFixture.ALL_RANGES, 1)));
-        assertThat(RangeListing.decode(KEY.tableId(), listing))
+        ReadResult rangeScan =
+                large.await(large.startRangeScan(listAll, new RangeScanScope(EngineFixture.ALL_RANGES, 1)));
+        assertThat(RangeScan.decode(KEY.tableId(), rangeScan))
                 .singleElement()
                 .matches(partition -> partition.result() == null);
     }
@@ -211,9 +212,9 @@ class ManyRangeTombstonesTest {
                 } else {
                     AtomCursor tombstone = new AtomCursor().reset(row);
                     tombstone.next();
-                    assertThat(tombstone.stamp())
+                    assertThat(tombstone.hlcTime())
                             .as("stamp of a returned tombstone")
-                            .isGreaterThan(command.hashedStamp());
+                            .isGreaterThan(command.hashedHlcTime());
                 }
             }
         });
@@ -230,7 +231,7 @@ class ManyRangeTombstonesTest {
     private List<String> scanRegularKeys() throws StorageException {
         var keys = new ArrayList<String>();
         try (PartitionScanner scanner = fixture.engine.openScanner(
-                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             for (scanner.nextPartition(); scanner.nextRow(); ) {
                 if (scanner.getRow().isRegular()) {
                     keys.add(Arrays.toString(scanner.getRow().copyKey()));

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.ListedPartition;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.RangeScan;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
@@ -127,7 +127,7 @@ final class ModelRun {
         } else if (choice < 930) {
             checkScan();
         } else if (choice < 940) {
-            checkListing();
+            checkRangeScan();
         } else if (choice < 965) {
             advanceHorizon();
         } else if (choice < 975) {
@@ -249,7 +249,7 @@ final class ModelRun {
                             : TestMutations.createSlice(bounds[index], bounds[index + 1]));
         }
         slices.removeIf(RowSlice::isEmpty);
-        // The repaired stamp omits dead atoms, which the engine may have purged.
+        // The repaired HLC time omits dead atoms, which the engine may have purged.
         List<RowSlice> selectedSlices = random.nextInt(3) == 0 ? List.of(RowSlice.ALL) : slices;
         boolean isReversed = random.nextBoolean();
         List<Integer> hiddenColumnIds =
@@ -277,7 +277,7 @@ final class ModelRun {
 
     /** Returns whether no compaction may have purged the atom. */
     private boolean isRetained(AtomCursor atom) {
-        return atom.isLive(purgeHorizon / SECOND) || atom.stamp() > purgeHorizon;
+        return atom.isLive(purgeHorizon / SECOND) || atom.hlcTime() > purgeHorizon;
     }
 
     private BitSet chooseRanges() {
@@ -300,21 +300,21 @@ final class ModelRun {
                 && ranges.get(Tokens.getRange(key.token(), RANGE_COUNT));
     }
 
-    /** Since stamps equal timestamps here, no atom at or below the bound supersedes one above it. */
+    /** Since HLC times equal timestamps here, no atom at or below the bound supersedes one above it. */
     private void checkScan() throws StorageException {
-        long minStamp = random.nextBoolean() ? ScanRequest.ALL_STAMPS : nowMicros - random.nextInt(200) * SECOND;
+        long minHlcTime = random.nextBoolean() ? ScanRequest.ALL_HLC_TIMES : nowMicros - random.nextInt(200) * SECOND;
         PartitionKey afterKey = random.nextBoolean() ? null : chooseKey();
-        var request = new ScanRequest(chooseTables(), chooseRanges(), minStamp, afterKey);
+        var request = new ScanRequest(chooseTables(), chooseRanges(), minHlcTime, afterKey);
         Map<PartitionKey, byte[]> expected = model.select(
                 createKeyFilter(request.tableIds(), request.ranges())
                         .and(key -> afterKey == null || key.compareTo(afterKey) > 0),
-                atom -> isRetained(atom) && atom.stamp() > minStamp);
+                atom -> isRetained(atom) && atom.hlcTime() > minHlcTime);
         assertThat(new ReferenceStore(fixture.scan(request)).select(_ -> true, this::isRetained))
                 .containsExactlyEntriesOf(expected);
     }
 
-    /** No write is pending, because a listing that runs on a read thread may also see later ones. */
-    private void checkListing() {
+    /** No write is pending, because a range scan that runs on a read thread may also see later ones. */
+    private void checkRangeScan() {
         fixture.await(fixture.engine.awaitDurable());
         PartitionKey chosenKey = chooseKey();
         int range = Tokens.getRange(chosenKey.token(), RANGE_COUNT);
@@ -336,9 +336,9 @@ final class ModelRun {
             ranges.set(listedRange);
         }
 
-        ReadResult listing = fixture.await(fixture.startListing(command, new ListingScope(ranges, rowLimit)));
+        ReadResult rangeScan = fixture.await(fixture.startRangeScan(command, new RangeScanScope(ranges, rowLimit)));
 
-        List<ListedPartition> listed = RangeListing.decode(afterKey.tableId(), listing);
+        List<ListedPartition> listed = RangeScan.decode(afterKey.tableId(), rangeScan);
         var builder = new ReadResultBuilder();
         for (ListedPartition partition : listed) {
             assertThat(rowLimit).isPositive();
@@ -360,7 +360,8 @@ final class ModelRun {
         Predicate<PartitionKey> isCovered = key -> key.tableId() == afterKey.tableId()
                 && ranges.get(Tokens.getRange(key.token(), RANGE_COUNT))
                 && key.compareTo(afterKey) > 0
-                && (listing.boundary() == null || key.compareTo(listed.getLast().key()) <= 0);
+                && (rangeScan.boundary() == null
+                        || key.compareTo(listed.getLast().key()) <= 0);
         assertThat(listed.stream().map(ListedPartition::key).toList())
                 .isSorted()
                 .doesNotHaveDuplicates()
@@ -395,7 +396,8 @@ final class ModelRun {
         List<Integer> tableIds = chooseTables();
         BitSet ranges = chooseRanges();
         ranges.set(random.nextInt(RANGE_COUNT / 2), RANGE_COUNT - random.nextInt(RANGE_COUNT / 2));
-        Export export = fixture.engine.openExport(new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null), 0);
+        Export export =
+                fixture.engine.openExport(new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null), 0);
         fixture.await(fixture.engine.discard(tableIds, ranges, Long.MAX_VALUE));
         CompletableFuture<Void> commit =
                 ExportCopy.read(export).stage(fixture.engine, ranges).commit();
@@ -447,11 +449,11 @@ final class ModelRun {
     private void discard() {
         List<Integer> tableIds = chooseTables();
         BitSet ranges = chooseRanges();
-        long maxStamp = random.nextBoolean() ? Long.MAX_VALUE : nowMicros - random.nextInt(200) * SECOND;
+        long maxHlcTime = random.nextBoolean() ? Long.MAX_VALUE : nowMicros - random.nextInt(200) * SECOND;
         int earlierWriteCount = unacknowledgedWrites.size();
         ReferenceStore earlier = model.copy();
         unacknowledgedWrites.forEach(earlier::apply);
-        CompletableFuture<Void> discard = fixture.engine.discard(tableIds, ranges, maxStamp);
+        CompletableFuture<Void> discard = fixture.engine.discard(tableIds, ranges, maxHlcTime);
         for (int count = random.nextInt(4); count > 0; count--) {
             startWrite();
         }
@@ -459,7 +461,7 @@ final class ModelRun {
                 unacknowledgedWrites.stream().skip(earlierWriteCount).toList();
         fixture.await(discard);
         fixture.await(fixture.engine.awaitDurable());
-        earlier.discard(createKeyFilter(tableIds, ranges), maxStamp);
+        earlier.discard(createKeyFilter(tableIds, ranges), maxHlcTime);
         laterWrites.forEach(earlier::apply);
         model.replaceContent(earlier);
     }

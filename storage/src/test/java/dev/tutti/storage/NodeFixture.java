@@ -78,7 +78,7 @@ final class NodeFixture {
     SortedMap<PartitionKey, byte[]> scanAll(int shard) {
         try {
             return EngineFixture.drainScanner(engines.get(shard)
-                    .openScanner(new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_STAMPS, null)));
+                    .openScanner(new ScanRequest(null, EngineFixture.ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null)));
         } catch (StorageException e) {
             throw new UncheckedIOException(e);
         }

@@ -122,12 +122,12 @@ class PurgeTest {
 
     @ParameterizedTest
     @CsvSource({"5000000, 5000000, 5, true", "5000001, 1, 1, false", "1, 5000001, 1, false", "1, 1, 6, false"})
-    void purgesOnlyIfStampTimestampAndExpiryArePastHorizon(
-            long stamp, long timestamp, long expirySeconds, boolean isPurged) throws StorageException {
+    void purgesOnlyIfHlcTimeTimestampAndExpiryArePastHorizon(
+            long hlcTime, long timestamp, long expirySeconds, boolean isPurged) throws StorageException {
         fixture.write(createMutation(
                 KEY,
                 createRowKey(0),
-                stamp,
+                hlcTime,
                 writer -> writer.writeCell(COLUMN_ID, null, timestamp, expirySeconds, new byte[1], 0, 1)));
         fixture.policy = new TestPolicy(9_000_000, 5_000_000);
 

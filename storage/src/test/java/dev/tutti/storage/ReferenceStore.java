@@ -36,9 +36,9 @@ final class ReferenceStore {
         partitions.merge(mutation.key(), mutation.rows(), new RowMerger()::mergeRowLists);
     }
 
-    void discard(Predicate<PartitionKey> isCovered, long maxStamp) {
+    void discard(Predicate<PartitionKey> isCovered, long maxHlcTime) {
         partitions.replaceAll(
-                (key, rows) -> isCovered.test(key) ? filterRows(rows, atom -> atom.stamp() > maxStamp) : rows);
+                (key, rows) -> isCovered.test(key) ? filterRows(rows, atom -> atom.hlcTime() > maxHlcTime) : rows);
     }
 
     ReadResult read(ReadCommand command) {

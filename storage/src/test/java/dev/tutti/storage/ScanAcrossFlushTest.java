@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A scanner that outlasts the flush of its memtable. */
 class ScanAcrossFlushTest {
     private static final int PARTITION_COUNT = 200;
-    private static final ScanRequest ALL_ATOMS = new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null);
+    private static final ScanRequest ALL_ATOMS = new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null);
 
     private final EngineFixture fixture =
             new EngineFixture(1, StorageSettings.createDefault(EngineFixture.RANGE_COUNT, 1 << 30));

@@ -34,9 +34,9 @@ class ScanTest {
                 .toList();
     }
 
-    private long countScannedBlocks(BitSet ranges, long minStamp) throws StorageException {
+    private long countScannedBlocks(BitSet ranges, long minHlcTime) throws StorageException {
         long initialCount = fixture.engine.getStatistics().scannedBlockCount();
-        fixture.scan(new ScanRequest(null, ranges, minStamp, null));
+        fixture.scan(new ScanRequest(null, ranges, minHlcTime, null));
         fixture.simulation.runFor(Duration.ofMillis(1));
         return fixture.engine.getStatistics().scannedBlockCount() - initialCount;
     }
@@ -48,7 +48,7 @@ class ScanTest {
         fixture.policy = new TestPolicy(10, RetentionPolicy.NONE);
         fixture.await(fixture.engine.compact());
 
-        long totalCount = countScannedBlocks(ALL_RANGES, ScanRequest.ALL_STAMPS);
+        long totalCount = countScannedBlocks(ALL_RANGES, ScanRequest.ALL_HLC_TIMES);
 
         assertThat(countScannedBlocks(ALL_RANGES, 20)).isZero();
         assertThat(countScannedBlocks(ALL_RANGES, 10)).isBetween(1L, totalCount / 15);

@@ -189,7 +189,8 @@ class SpaceTest {
         load(TABLE_ID, PARTITION_COUNT);
         fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes() + SETTINGS.reservedDiskBytes() + getFileBytes() / 4);
         fixture.simulation.runFor(Duration.ofSeconds(5));
-        Export export = fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null), 0);
+        Export export =
+                fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null), 0);
         long initialCompactedBytes = getCompactedBytes();
 
         CompletableFuture<Void> compaction = fixture.engine.compact();
@@ -308,7 +309,7 @@ class SpaceTest {
         load(TABLE_ID, PARTITION_COUNT);
         fixture.write(createPartitionDelete(TABLE_ID, 0));
         BitSet ranges = BitSet.valueOf(new long[] {0x3FFC});
-        var request = new ScanRequest(null, ranges, ScanRequest.ALL_STAMPS, null);
+        var request = new ScanRequest(null, ranges, ScanRequest.ALL_HLC_TIMES, null);
         var copy = ExportCopy.read(fixture.engine.openExport(request, 0));
         var receiver = new EngineFixture(2, SETTINGS);
 
@@ -326,7 +327,7 @@ class SpaceTest {
         load(TABLE_ID, 200);
         fixture.await(fixture.engine.discard(null, ALL_RANGES, 100));
         var copy = ExportCopy.read(
-                fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null), 0));
+                fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null), 0));
         var receiver = new EngineFixture(2, SETTINGS);
 
         receiver.await(copy.stage(receiver.engine, ALL_RANGES).commit());
@@ -338,7 +339,7 @@ class SpaceTest {
     void refusesShippedFileWithAnyCorruptByte() throws IOException {
         load(TABLE_ID, 200);
         var copy = ExportCopy.read(
-                fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null), 0));
+                fixture.engine.openExport(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null), 0));
         byte[] content = copy.contents().getFirst();
         var receiver = new EngineFixture(2, SETTINGS);
 

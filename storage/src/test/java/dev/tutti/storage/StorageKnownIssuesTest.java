@@ -70,7 +70,7 @@ class StorageKnownIssuesTest {
         IntStream.range(0, 64).forEach(row -> fixture.write(createInsert(KEY, row, 10, new byte[64 << 10])));
 
         try (PartitionScanner scanner =
-                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_STAMPS, null))) {
+                fixture.engine.openScanner(new ScanRequest(null, ALL_RANGES, ScanRequest.ALL_HLC_TIMES, null))) {
             scanner.nextPartition();
             fixture.await(fixture.engine.flush());
 

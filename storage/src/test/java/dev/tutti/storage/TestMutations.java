@@ -36,17 +36,17 @@ final class TestMutations {
         return new RowSlice(createRowKey(startRow), createRowKey(endRow));
     }
 
-    static Mutation createMutation(PartitionKey key, byte[] rowKey, long stamp, Consumer<RowListWriter> writeAtoms) {
+    static Mutation createMutation(PartitionKey key, byte[] rowKey, long hlcTime, Consumer<RowListWriter> writeAtoms) {
         var writer = new RowListWriter();
         writer.beginRow(rowKey);
         writeAtoms.accept(writer);
         writer.endRow();
         var mutation = new Mutation(key, writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+        mutation.assignHlcTime(hlcTime);
         return mutation;
     }
 
-    /** Writes one cell whose timestamp and stamp are time. */
+    /** Writes one cell whose timestamp and HLC time are time. */
     static Mutation createInsert(PartitionKey key, int row, long time) {
         return createInsert(key, row, time, new ByteWriter().writeLong(time).toByteArray());
     }
@@ -64,7 +64,7 @@ final class TestMutations {
                 key, rowKey, time, writer -> writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, time));
     }
 
-    /** Returns a few rows of any kind, all with that timestamp and stamp. */
+    /** Returns a few rows of any kind, all with that timestamp and HLC time. */
     static Mutation createRandom(RandomGenerator random, PartitionKey key, int rowCount, long time) {
         var rowLists = new ArrayList<byte[]>();
         for (int count = random.nextInt(4) == 0 ? random.nextInt(1, 30) : 1; count > 0; count--) {

@@ -11,9 +11,9 @@ import dev.tutti.bench.client.Pages;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.load.BulkExecutor;
 import dev.tutti.bench.load.LoadGenerator;
-import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
 import dev.tutti.bench.load.Pace;
+import dev.tutti.bench.load.PendingOperation;
 import dev.tutti.bench.load.Window;
 import dev.tutti.bench.scenario.BenchRun;
 import java.time.Duration;
@@ -135,12 +135,13 @@ public record BreadthSuite(
         }
 
         @Override
-        public Operation startOperation() {
+        public PendingOperation startOperation() {
             long number = drawNumber();
             return switch (breadthCase.requests().apply(number)) {
-                case Read read -> new Operation(false, readAndCheck(read, level, number));
+                case Read read -> new PendingOperation(false, readAndCheck(read, level, number));
                 case Write write ->
-                    new Operation(true, session.executeAsync(write.statement().setConsistencyLevel(level)));
+                    new PendingOperation(
+                            true, session.executeAsync(write.statement().setConsistencyLevel(level)));
             };
         }
 

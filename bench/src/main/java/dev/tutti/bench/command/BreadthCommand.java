@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(name = "breadth", description = "Times every statement kind at saturation.")
 public final class BreadthCommand extends ReportingCommand {
     @Mixin
-    ConnectionOptions connection = new ConnectionOptions();
+    BenchConnectionOptions connection = new BenchConnectionOptions();
 
     @Mixin
     ShellClusterControl cluster = new ShellClusterControl();

@@ -3,7 +3,7 @@ package dev.tutti.bench.command;
 import dev.tutti.bench.scenario.Backlog;
 import dev.tutti.bench.scenario.CatchUpScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -23,7 +23,7 @@ public final class DeletesCommand extends FaultCommand {
     Duration gracePeriod = Duration.ZERO;
 
     @Override
-    Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+    Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery) {
         return new CatchUpScenario(liveLoad, new Backlog.Deletes(deleteCount, gracePeriod), recovery);
     }
 }

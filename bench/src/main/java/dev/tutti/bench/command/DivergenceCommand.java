@@ -3,7 +3,7 @@ package dev.tutti.bench.command;
 import dev.tutti.bench.scenario.Backlog;
 import dev.tutti.bench.scenario.CatchUpScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -20,7 +20,7 @@ public final class DivergenceCommand extends FaultCommand {
     double divergedShare = 0.01;
 
     @Override
-    Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+    Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery) {
         return new CatchUpScenario(liveLoad, new Backlog.Distinct(rowCount, divergedShare), recovery);
     }
 }

@@ -1,7 +1,7 @@
 package dev.tutti.bench.command;
 
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
@@ -29,11 +29,12 @@ abstract class FaultCommand extends ScenarioCommand {
             description = "Measured time after convergence.")
     Duration afterConvergence = Duration.ZERO;
 
-    abstract Scenario createScenario(LiveLoad liveLoad, Recovery recovery);
+    abstract Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery);
 
     @Override
     final Scenario createScenario() {
         cluster.requireFaultCommands();
-        return base.wrapScenario(createScenario(live.createLiveLoad(warmUp), new Recovery(deadline, afterConvergence)));
+        return base.wrapScenario(
+                createScenario(live.createLiveLoad(warmUp), new RecoveryPhase(deadline, afterConvergence)));
     }
 }

@@ -2,7 +2,7 @@ package dev.tutti.bench.command;
 
 import dev.tutti.bench.scenario.HeadlineScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import java.time.Duration;
 import picocli.CommandLine.Command;
@@ -19,7 +19,7 @@ public final class HeadlineCommand extends FaultCommand {
     Duration outage = Duration.ZERO;
 
     @Override
-    Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+    Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery) {
         return new HeadlineScenario(liveLoad, outage, recovery);
     }
 }

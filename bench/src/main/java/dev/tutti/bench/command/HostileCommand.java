@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 @Command(name = "hostile", description = "Sends legal load that needs much memory, and checks that others are served.")
 public final class HostileCommand extends ReportingCommand {
     @Mixin
-    ConnectionOptions connection = new ConnectionOptions();
+    BenchConnectionOptions connection = new BenchConnectionOptions();
 
     @Option(names = "--cases", paramLabel = "REGEX", description = "Runs the cases whose name contains a match.")
     Pattern caseFilter = Pattern.compile(".*");

@@ -3,7 +3,7 @@ package dev.tutti.bench.command;
 import dev.tutti.bench.scenario.Backlog;
 import dev.tutti.bench.scenario.CatchUpScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.scenario.Scenario;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -23,7 +23,7 @@ public final class OutageCommand extends FaultCommand {
     boolean batched;
 
     @Override
-    Scenario createScenario(LiveLoad liveLoad, Recovery recovery) {
+    Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery) {
         if (batched) {
             return new CatchUpScenario(liveLoad, new Backlog.Batched(writeCount), recovery);
         }

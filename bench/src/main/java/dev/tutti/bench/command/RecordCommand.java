@@ -26,7 +26,7 @@ import picocli.CommandLine.Parameters;
         description = "Records what clients send and receive during a fault test; judge it with 'check'.")
 public final class RecordCommand extends ReportingCommand {
     @Mixin
-    ConnectionOptions connection = new ConnectionOptions();
+    BenchConnectionOptions connection = new BenchConnectionOptions();
 
     @Parameters(paramLabel = "FILE", description = "The history to create: JSON lines, gzip-compressed.")
     Path file = Path.of("");

@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
 /** A command that runs one scenario of a workload. */
 abstract class ScenarioCommand extends ReportingCommand {
     @Mixin
-    ConnectionOptions connection = new ConnectionOptions();
+    BenchConnectionOptions connection = new BenchConnectionOptions();
 
     @Mixin
     WorkloadOptions workload = new WorkloadOptions();

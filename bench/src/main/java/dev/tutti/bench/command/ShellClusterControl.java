@@ -92,7 +92,7 @@ final class ShellClusterControl implements ClusterControl {
     }
 
     /** Like {@link #requireFaultCommands}, for the fill scenario. */
-    void requireFillCommands() {
+    void requireBootstrapCommands() {
         if (providedControl == null && (addNodeCommand == null || verifyCommand == null)) {
             throw new IllegalArgumentException("this scenario needs --add-node-command and --verify-command");
         }
@@ -113,13 +113,13 @@ final class ShellClusterControl implements ClusterControl {
     }
 
     @Override
-    public Fill addNode() throws IOException, InterruptedException {
+    public BootstrapResult addNode() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         String output = runSuccessfully("--add-node-command", addNodeCommand).strip();
         if (!output.matches("\\d{1,18}")) {
             throw new IOException("--add-node-command printed '" + output + "' instead of a number of bytes");
         }
-        return new Fill(Duration.ofNanos(System.nanoTime() - startNanos), Long.parseLong(output));
+        return new BootstrapResult(Duration.ofNanos(System.nanoTime() - startNanos), Long.parseLong(output));
     }
 
     @Override

@@ -12,7 +12,7 @@ import java.util.List;
  * @param rows the result of a successful read, in the order received
  */
 public record Event(
-        @JsonUnwrapped Request request,
+        @JsonUnwrapped RecordedRequest request,
         long startMicros,
         long endMicros,
         Outcome outcome,
@@ -76,7 +76,7 @@ public record Event(
     }
 
     /** Returns an event that no client sent, which has succeeded at time 0. */
-    static Event createSynthetic(Request request) {
+    static Event createSynthetic(RecordedRequest request) {
         return new Event(request, 0, 0, Outcome.SUCCESS, "", List.of());
     }
 }

@@ -45,7 +45,7 @@ public record HistoryChecker(
                     counts.merge(describeKind(entry.event()), 1.0, Double::sum);
                     checkOutages(entry.event(), violations);
                 });
-                var partition = new PartitionChecker(this, entries, violations);
+                var partition = new PartitionHistoryChecker(this, entries, violations);
                 partition.checkReads();
                 if (partition.checkConvergence()) {
                     counts.merge("partitions_compared_across_replicas", 1.0, Double::sum);
@@ -80,7 +80,7 @@ public record HistoryChecker(
     }
 
     private static String describeKind(Event event) {
-        Request request = event.request();
+        RecordedRequest request = event.request();
         return (request.type() + "_" + request.level() + "_" + event.outcome()).toLowerCase(Locale.ROOT);
     }
 

@@ -11,7 +11,7 @@ import com.datastax.oss.driver.api.core.cql.Statement;
 import com.datastax.oss.driver.api.core.loadbalancing.NodeDistance;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import dev.tutti.bench.check.Versions;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.Pages;
 import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.client.SessionPool;
@@ -88,7 +88,7 @@ final class HistoryClient {
      *
      * @param coordinator null lets the driver choose
      */
-    CompletionStage<?> send(Request request, @Nullable Node coordinator) {
+    CompletionStage<?> send(RecordedRequest request, @Nullable Node coordinator) {
         Statement<?> statement = applyOptions(createStatement(request), request.pageSize(), request.level());
         long startMicros = readClockMicros();
         return Pages.readPages(session, statement.setNode(coordinator), HistoryClient::decodeRow)
@@ -124,10 +124,10 @@ final class HistoryClient {
                 });
     }
 
-    private static Request createScanRequest(Scan scan, long key) {
+    private static RecordedRequest createScanRequest(Scan scan, long key) {
         long token = RingSlice.computeToken(key);
         int cellMask = token >= scan.firstToken() && token <= scan.lastToken() ? Event.ALL_CELLS : 0;
-        return Request.createRead(Event.Type.SCAN, key, cellMask, scan.pageSize(), scan.level());
+        return RecordedRequest.createRead(Event.Type.SCAN, key, cellMask, scan.pageSize(), scan.level());
     }
 
     private static Statement<?> applyOptions(Statement<?> statement, int pageSize, Event.Level level) {
@@ -142,13 +142,13 @@ final class HistoryClient {
     }
 
     private void appendEvent(
-            Request request, long startMicros, List<Event.ResultRow> rows, @Nullable Throwable failure) {
+            RecordedRequest request, long startMicros, List<Event.ResultRow> rows, @Nullable Throwable failure) {
         file.append(new Event(
                 request,
                 startMicros,
                 readClockMicros(),
                 classifyOutcome(failure),
-                failure == null ? "" : Failures.getErrorClass(failure),
+                failure == null ? "" : DriverErrors.getErrorClass(failure),
                 failure == null ? rows : List.of()));
     }
 
@@ -165,10 +165,10 @@ final class HistoryClient {
         if (failure == null) {
             return Event.Outcome.SUCCESS;
         }
-        return Failures.isRefusal(failure) ? Event.Outcome.REFUSED : Event.Outcome.UNKNOWN;
+        return DriverErrors.isRefusal(failure) ? Event.Outcome.REFUSED : Event.Outcome.UNKNOWN;
     }
 
-    private Statement<?> createStatement(Request request) {
+    private Statement<?> createStatement(RecordedRequest request) {
         int mask = request.cellMask();
         long key = request.key();
         int startRow = Integer.numberOfTrailingZeros(mask) / 2;
@@ -199,7 +199,7 @@ final class HistoryClient {
                 : selectRange.bind(key, startRow, endRow, limit);
     }
 
-    private Statement<?> createBatch(Request request) {
+    private Statement<?> createBatch(RecordedRequest request) {
         BatchStatement batch = BatchStatement.newInstance(BatchType.UNLOGGED);
         for (int row = 0; row < Event.ROW_COUNT; row++) {
             if ((request.cellMask() & Event.maskRows(row, row + 1)) != 0) {
@@ -209,7 +209,7 @@ final class HistoryClient {
         return batch;
     }
 
-    private BoundStatement bindUpdate(Request request, int row) {
+    private BoundStatement bindUpdate(RecordedRequest request, int row) {
         long value = request.value();
         BoundStatement update = updateRow.bind(value, value, Map.of(0, value), request.key(), row);
         if (!request.containsCell(2 * row)) {

@@ -46,7 +46,7 @@ public final class HistoryFile implements AutoCloseable {
             if (failure != null) {
                 throw failure;
             }
-            writer.write(Event.createSynthetic(Request.createRead(Event.Type.END, 0, 0, 0, Event.Level.ONE)));
+            writer.write(Event.createSynthetic(RecordedRequest.createRead(Event.Type.END, 0, 0, 0, Event.Level.ONE)));
         }
     }
 

@@ -5,8 +5,8 @@ import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.history.HistoryClient.Scan;
 import dev.tutti.bench.load.BulkExecutor;
-import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.load.PendingOperation;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -104,22 +104,22 @@ public final class HistoryRecorder {
         });
     }
 
-    private Operation sendOperation(HistoryClient client, SplittableRandom random) {
+    private PendingOperation sendOperation(HistoryClient client, SplittableRandom random) {
         if (random.nextDouble() < pattern.writeShare) {
-            return new Operation(true, client.send(createWrite(random), null));
+            return new PendingOperation(true, client.send(createWrite(random), null));
         }
-        return new Operation(
+        return new PendingOperation(
                 false,
                 random.nextInt(pattern.readsPerScan) == 0
                         ? client.scan(createScan(random), firstKey)
                         : client.send(createRead(random), null));
     }
 
-    private static Request createFinalRead(long key, Event.Level level) {
-        return Request.createRead(Event.Type.FINAL_READ, key, Event.ALL_CELLS, 0, level);
+    private static RecordedRequest createFinalRead(long key, Event.Level level) {
+        return RecordedRequest.createRead(Event.Type.FINAL_READ, key, Event.ALL_CELLS, 0, level);
     }
 
-    private Request createWrite(SplittableRandom random) {
+    private RecordedRequest createWrite(SplittableRandom random) {
         int device = random.nextInt(DEVICE_COUNT);
         long timestampMicros = HistoryClient.readClockMicros() - device * DEVICE_SKEW_STEP_MICROS;
         if (device == 0) {
@@ -134,7 +134,7 @@ public final class HistoryRecorder {
             case 7, 8 -> delete ? chooseRange(random) : rowMask | random.nextInt(Event.ALL_CELLS);
             default -> Event.ALL_CELLS;
         };
-        return Request.createWrite(
+        return RecordedRequest.createWrite(
                 delete ? Event.Type.DELETE : Event.Type.UPDATE,
                 chooseActiveKey(random),
                 cellMask,
@@ -143,16 +143,17 @@ public final class HistoryRecorder {
                 chooseLevel(random));
     }
 
-    private Request createRead(SplittableRandom random) {
+    private RecordedRequest createRead(SplittableRandom random) {
         if (random.nextDouble() < pattern.identicalReadShare) {
-            return Request.createRead(Event.Type.READ, getNewestKey(), Event.ALL_CELLS, 0, chooseLevel(random));
+            return RecordedRequest.createRead(Event.Type.READ, getNewestKey(), Event.ALL_CELLS, 0, chooseLevel(random));
         }
         long key = random.nextInt(4) == 0 ? random.nextLong(firstKey, getNewestKey() + 1) : chooseActiveKey(random);
         int cellMask = random.nextBoolean() ? Event.ALL_CELLS : chooseRange(random);
         int limit = random.nextInt(3) == 0 ? random.nextInt(1, 4) : 0;
         int pageSize = random.nextInt(5) == 0 ? random.nextInt(1, 4) : 0;
         boolean reversed = random.nextInt(5) == 0;
-        return new Request(Event.Type.READ, key, cellMask, 0, 0, limit, pageSize, reversed, chooseLevel(random));
+        return new RecordedRequest(
+                Event.Type.READ, key, cellMask, 0, 0, limit, pageSize, reversed, chooseLevel(random));
     }
 
     private Scan createScan(SplittableRandom random) {

@@ -9,7 +9,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.Statement;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.load.BulkExecutor;
 import java.time.Duration;
@@ -101,7 +101,7 @@ final class Burst {
                         if (failure == null && expectedRowCount != ANY_ROW_COUNT && rowCount != expectedRowCount) {
                             reportViolation(rowCount + " rows instead of " + expectedRowCount);
                         }
-                        String outcome = failure == null ? "succeeded" : Failures.getErrorClass(failure);
+                        String outcome = failure == null ? "succeeded" : DriverErrors.getErrorClass(failure);
                         outcomeCounts.merge(name + "." + outcome, 1.0, Double::sum);
                         permits.release();
                     });

@@ -2,7 +2,7 @@ package dev.tutti.bench.hostile;
 
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.client.ConnectionSettings;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
@@ -73,7 +73,7 @@ public final class HostileSuite {
             probeRun.join();
             probeClient.report(results, unmetConditions);
         }
-        if (results.keySet().stream().anyMatch(name -> name.endsWith(Failures.CLOSED_CONNECTION))) {
+        if (results.keySet().stream().anyMatch(name -> name.endsWith(DriverErrors.CLOSED_CONNECTION))) {
             unmetConditions.add("no client is disconnected");
         }
         return new Report(List.of(), List.of(), results, violations.summarize(), unmetConditions);

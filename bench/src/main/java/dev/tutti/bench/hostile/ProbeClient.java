@@ -8,7 +8,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.metadata.NodeState;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
 import java.time.Duration;
 import java.util.List;
@@ -48,7 +48,7 @@ final class ProbeClient {
             try {
                 writeAndRead((int) (version % KEY_COUNT), version);
             } catch (DriverException e) {
-                failureCounts.merge("probe." + Failures.getErrorClass(e), 1.0, Double::sum);
+                failureCounts.merge("probe." + DriverErrors.getErrorClass(e), 1.0, Double::sum);
             }
             latencyMicros.recordValue((System.nanoTime() - startNanos) / 1000);
             hasLostNode = session.getMetadata().getNodes().values().stream()

@@ -1,6 +1,6 @@
 package dev.tutti.bench.load;
 
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -58,7 +58,7 @@ public final class BulkExecutor {
                 request.get().toCompletableFuture().join();
                 return;
             } catch (CompletionException e) {
-                if (Failures.isPermanent(e) || System.nanoTime() - deadlineNanos > 0) {
+                if (DriverErrors.isPermanent(e) || System.nanoTime() - deadlineNanos > 0) {
                     throw new IllegalStateException("bulk request failed: " + e.getCause(), e);
                 }
                 LockSupport.parkNanos(RETRY_INTERVAL.toNanos());

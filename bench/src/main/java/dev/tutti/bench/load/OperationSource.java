@@ -4,5 +4,5 @@ package dev.tutti.bench.load;
 @FunctionalInterface
 public interface OperationSource {
     /** Sends the next request without blocking. */
-    Operation startOperation();
+    PendingOperation startOperation();
 }

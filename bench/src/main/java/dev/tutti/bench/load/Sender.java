@@ -1,6 +1,6 @@
 package dev.tutti.bench.load;
 
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
 import java.time.Duration;
 import java.util.List;
@@ -89,7 +89,7 @@ final class Sender implements Runnable {
                 send(scheduledNanos);
             } else {
                 // Attributing drops to the kind last sent approximates the workload's mix.
-                recordFailure(lastWasWrite, 0, Failures.CLIENT_OVERFLOW);
+                recordFailure(lastWasWrite, 0, DriverErrors.CLIENT_OVERFLOW);
             }
             scheduledNanos += (long) (random.nextExponential() * meanGapNanos);
         }
@@ -111,7 +111,7 @@ final class Sender implements Runnable {
     }
 
     private void send(long scheduledNanos) {
-        Operation operation = source.startOperation();
+        PendingOperation operation = source.startOperation();
         lastWasWrite = operation.isWrite();
         inFlightCount.incrementAndGet();
         operation.completion().whenComplete((_, failure) -> {
@@ -120,7 +120,7 @@ final class Sender implements Runnable {
                 getRecorder(operation.isWrite()).recordValue(micros);
             } else {
                 errorMicros.recordValue(micros);
-                recordFailure(operation.isWrite(), micros, Failures.getErrorClass(failure));
+                recordFailure(operation.isWrite(), micros, DriverErrors.getErrorClass(failure));
             }
             inFlightCount.decrementAndGet();
             LockSupport.unpark(blockedThread);

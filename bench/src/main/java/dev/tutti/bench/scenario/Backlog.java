@@ -4,8 +4,8 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.load.BulkExecutor;
 import dev.tutti.bench.load.OperationSource;
 import dev.tutti.bench.scenario.BenchRun.Action;
+import dev.tutti.bench.workload.BenchTable;
 import dev.tutti.bench.workload.DistinctRows;
-import dev.tutti.bench.workload.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongPredicate;
@@ -48,7 +48,7 @@ public sealed interface Backlog {
         @Override
         public Steps createSteps(BenchRun run, Dataset dataset) {
             DistinctRows rows = dataset.createRows(
-                    run, Table.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, Dataset.SMALL_PARTITION_ROWS);
+                    run, BenchTable.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, Dataset.SMALL_PARTITION_ROWS);
             LongPredicate isMissed = index -> (long) ((index + 1) * missedShare) > (long) (index * missedShare);
             run.addResult("missed_rows", Math.floor(rowCount * missedShare));
             return new Steps(
@@ -63,7 +63,7 @@ public sealed interface Backlog {
         @Override
         public Steps createSteps(BenchRun run, Dataset dataset) {
             DistinctRows rows = dataset.createRows(
-                    run, Table.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, Dataset.SMALL_PARTITION_ROWS);
+                    run, BenchTable.PLAYS, Dataset.DEFAULT_GRACE_PERIOD, rowCount, Dataset.SMALL_PARTITION_ROWS);
             return new Steps(() -> {}, () -> rows.insertPartitions(DefaultConsistencyLevel.QUORUM), rows::readBack);
         }
     }
@@ -74,7 +74,7 @@ public sealed interface Backlog {
         public Steps createSteps(BenchRun run, Dataset dataset) {
             long rowCount = Math.ceilDiv(deleteCount * 10, 9);
             DistinctRows rows =
-                    dataset.createRows(run, Table.QUEUE, gracePeriod, rowCount, Dataset.SMALL_PARTITION_ROWS);
+                    dataset.createRows(run, BenchTable.QUEUE, gracePeriod, rowCount, Dataset.SMALL_PARTITION_ROWS);
             Action deleteAndWait = () -> {
                 rows.deleteRows(index -> index % 10 != 9);
                 Thread.sleep(gracePeriod.multipliedBy(3).dividedBy(2));

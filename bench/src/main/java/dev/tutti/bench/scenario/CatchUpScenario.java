@@ -10,7 +10,7 @@ import java.util.List;
  * deadline, no request fails after the restart, and p99 holds after the restart: below the limit, and within 1.5 times
  * or 1 ms of the healthy p99. The phase that writes the backlog saturates the cluster and is not judged for speed.
  */
-public record CatchUpScenario(LiveLoad liveLoad, Backlog backlog, Recovery recovery) implements Scenario {
+public record CatchUpScenario(LiveLoad liveLoad, Backlog backlog, RecoveryPhase recovery) implements Scenario {
     @Override
     public void execute(BenchRun run, Dataset dataset) throws InterruptedException {
         Backlog.Steps steps = backlog.createSteps(run, dataset);
@@ -25,7 +25,7 @@ public record CatchUpScenario(LiveLoad liveLoad, Backlog backlog, Recovery recov
             PassRules.requireP99Holds(run, windows, healthy, liveLoad.p99LimitMillis());
             PassRules.requireNoErrors(run, windows, List.of());
         }
-        Recovery.verifyReplicas(run);
+        RecoveryPhase.verifyReplicas(run);
         run.runStep("backlog_read_back", steps.readBack());
     }
 }

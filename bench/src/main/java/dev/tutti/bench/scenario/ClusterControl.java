@@ -12,7 +12,7 @@ import java.util.Map;
  */
 public interface ClusterControl {
     /** @param dataBytes the size of the new node's files afterwards */
-    record Fill(Duration duration, long dataBytes) {}
+    record BootstrapResult(Duration duration, long dataBytes) {}
 
     /** Kills the nodes with SIGKILL. */
     void kill() throws IOException, InterruptedException;
@@ -21,7 +21,7 @@ public interface ClusterControl {
     void restart() throws IOException, InterruptedException;
 
     /** Starts one more node; returns when it owns its share of the data. */
-    Fill addNode() throws IOException, InterruptedException;
+    BootstrapResult addNode() throws IOException, InterruptedException;
 
     /** Returns true if every replica is known to hold every write made before {@code time}. Polled under load. */
     boolean isConverged(Instant time) throws IOException, InterruptedException;

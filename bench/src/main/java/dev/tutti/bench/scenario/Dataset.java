@@ -1,9 +1,9 @@
 package dev.tutti.bench.scenario;
 
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.workload.BenchTable;
 import dev.tutti.bench.workload.DistinctRows;
 import dev.tutti.bench.workload.RowStore;
-import dev.tutti.bench.workload.Table;
 import dev.tutti.bench.workload.Workload;
 import dev.tutti.bench.workload.WorkloadSettings;
 import java.time.Duration;
@@ -16,10 +16,10 @@ public record Dataset(WorkloadSettings settings, Workload workload, TableFactory
 
     /** Creates a table and returns one store per session for it. */
     public interface TableFactory {
-        List<RowStore> createStores(Table table, Duration gracePeriod);
+        List<RowStore> createStores(BenchTable table, Duration gracePeriod);
     }
 
-    DistinctRows createRows(BenchRun run, Table table, Duration gracePeriod, long rowCount, int rowsPerPartition) {
+    DistinctRows createRows(BenchRun run, BenchTable table, Duration gracePeriod, long rowCount, int rowsPerPartition) {
         return new DistinctRows(
                 tables.createStores(table, gracePeriod),
                 table,

@@ -11,7 +11,7 @@ import java.util.List;
  * {@code converged}. Passes if every window after the warm-up has read and write p99 below the limit, the replicas are
  * identical by the deadline, and the only errors are requests in flight at a killed coordinator.
  */
-public record HeadlineScenario(LiveLoad liveLoad, Duration outage, Recovery recovery) implements Scenario {
+public record HeadlineScenario(LiveLoad liveLoad, Duration outage, RecoveryPhase recovery) implements Scenario {
     @Override
     public void execute(BenchRun run, Dataset dataset) throws InterruptedException {
         var windows = new ArrayList<Window>();
@@ -25,6 +25,6 @@ public record HeadlineScenario(LiveLoad liveLoad, Duration outage, Recovery reco
         }
         PassRules.requireP99(run, windows, liveLoad.p99LimitMillis());
         PassRules.requireNoErrors(run, windows, outageWindows.subList(0, 1));
-        Recovery.verifyReplicas(run);
+        RecoveryPhase.verifyReplicas(run);
     }
 }

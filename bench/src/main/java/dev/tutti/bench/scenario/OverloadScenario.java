@@ -1,6 +1,6 @@
 package dev.tutti.bench.scenario;
 
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.load.Window;
@@ -41,7 +41,7 @@ public record OverloadScenario(LiveLoad liveLoad, Pace.Saturation saturation, do
             run.addResult("error_p99_millis", overload.errorP99Millis());
             run.addResult("recovery_seconds", recoverySeconds);
             run.require(
-                    !overload.errorCounts().containsKey(Failures.CLIENT_OVERFLOW),
+                    !overload.errorCounts().containsKey(DriverErrors.CLIENT_OVERFLOW),
                     "requests queued instead of being refused, until the client had to drop them");
             run.require(goodputShare > MIN_GOODPUT_SHARE, "goodput fell to 85% of the capacity or less");
             run.require(

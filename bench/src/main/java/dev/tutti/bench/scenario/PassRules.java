@@ -1,6 +1,6 @@
 package dev.tutti.bench.scenario;
 
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.load.Window;
 import java.util.Comparator;
 import java.util.List;
@@ -47,7 +47,7 @@ final class PassRules {
         Map<String, Long> unexpected = new TreeMap<>();
         for (Window window : windows) {
             window.errorCounts().forEach((errorClass, count) -> {
-                if (!(errorClass.equals(Failures.CLOSED_CONNECTION) && killWindows.contains(window))) {
+                if (!(errorClass.equals(DriverErrors.CLOSED_CONNECTION) && killWindows.contains(window))) {
                     unexpected.merge(errorClass, count, Long::sum);
                 }
             });

@@ -4,9 +4,9 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.load.Window;
+import dev.tutti.bench.workload.BenchTable;
 import dev.tutti.bench.workload.DistinctRows;
 import dev.tutti.bench.workload.RowStore;
-import dev.tutti.bench.workload.Table;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ public record TombstoneScenario(LiveLoad liveLoad, int deletedRowCount, Pace rea
     @Override
     public void execute(BenchRun run, Dataset dataset) throws InterruptedException {
         int rowCount = deletedRowCount + 2 * RowStore.FIRST_ROWS_LIMIT;
-        DistinctRows rows = dataset.createRows(run, Table.QUEUE, Dataset.DEFAULT_GRACE_PERIOD, rowCount, rowCount);
+        DistinctRows rows = dataset.createRows(run, BenchTable.QUEUE, Dataset.DEFAULT_GRACE_PERIOD, rowCount, rowCount);
         run.runStep("base_writes", () -> rows.insertRows(_ -> true, DefaultConsistencyLevel.ALL));
         run.runStep("deletes", () -> rows.deleteRows(index -> index < deletedRowCount));
         try (LoadGenerator load = liveLoad.startLoad(run, dataset)) {

@@ -6,8 +6,8 @@ import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.load.BulkExecutor;
-import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.load.PendingOperation;
 import dev.tutti.bench.workload.Workload;
 import dev.tutti.bench.workload.WorkloadSettings;
 import java.util.ArrayList;
@@ -165,7 +165,7 @@ public final class VariedWorkload implements Workload {
         }
 
         @Override
-        public Operation startOperation() {
+        public PendingOperation startOperation() {
             int tableIndex = random.nextInt(tables.size());
             VariedTable table = tables.get(tableIndex);
             Statements tableStatements = statements.get(sessionIndex).get(tableIndex);
@@ -173,11 +173,11 @@ public final class VariedWorkload implements Workload {
             if (random.nextDouble() < writeShare) {
                 var write = new VariedWrite(table, tableStatements, issueVersion());
                 write.add(Draws.drawWeighted(random, table.mix.writeWeights()), partitions, random);
-                return new Operation(true, write.send(settings.consistency()));
+                return new PendingOperation(true, write.send(settings.consistency()));
             }
             var reads =
                     new VariedReads(table, tableStatements, settings.consistency(), settings.getReadMode(), violations);
-            return new Operation(
+            return new PendingOperation(
                     false,
                     reads.read(Draws.drawWeighted(random, table.mix.readWeights()), partitions.getAsInt(), random));
         }

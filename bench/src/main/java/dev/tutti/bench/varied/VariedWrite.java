@@ -5,7 +5,7 @@ import com.datastax.oss.driver.api.core.cql.BatchStatement;
 import com.datastax.oss.driver.api.core.cql.BatchType;
 import com.datastax.oss.driver.api.core.cql.BatchableStatement;
 import com.datastax.oss.driver.api.core.cql.Statement;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.workload.RowValues;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -215,7 +215,7 @@ final class VariedWrite {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         forEachRegister(table.checker::recordAcknowledgement);
-                    } else if (Failures.isRefusal(failure) && version != table.startVersion) {
+                    } else if (DriverErrors.isRefusal(failure) && version != table.startVersion) {
                         forEachRegister(this::recordRefusal);
                     }
                 });

@@ -6,7 +6,7 @@ import dev.tutti.bench.check.RowChecker.ReadMode;
 import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
-import dev.tutti.bench.client.Failures;
+import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.workload.RowStore.Partition;
 import dev.tutti.bench.workload.RowStore.Slice;
 import dev.tutti.bench.workload.RowStore.StoredRow;
@@ -26,7 +26,7 @@ final class CheckedTable {
      */
     private static final int MAX_CAPTURED_FIRST_ROWS = 4 * RowStore.FIRST_ROWS_LIMIT;
 
-    private final Table table;
+    private final BenchTable table;
     private final WorkloadSettings settings;
     private final Violations violations;
     private final RowChecker checker;
@@ -34,7 +34,7 @@ final class CheckedTable {
     private final int[] rowOffsets;
 
     CheckedTable(
-            Table table,
+            BenchTable table,
             IntUnaryOperator rowCounts,
             long startVersion,
             WorkloadSettings settings,
@@ -75,7 +75,7 @@ final class CheckedTable {
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         checker.recordAcknowledgement(checkerRow, version);
-                    } else if (Failures.isRefusal(failure)) {
+                    } else if (DriverErrors.isRefusal(failure)) {
                         checker.recordRefusal(checkerRow, version);
                     }
                 });

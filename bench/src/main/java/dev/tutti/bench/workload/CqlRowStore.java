@@ -28,7 +28,7 @@ public final class CqlRowStore implements RowStore {
 
     private final CqlSession session;
     private final RowValues values;
-    private final Map<Table, Statements> statementsByTable = new EnumMap<>(Table.class);
+    private final Map<BenchTable, Statements> statementsByTable = new EnumMap<>(BenchTable.class);
 
     private CqlRowStore(CqlSession session, RowValues values) {
         this.session = session;
@@ -36,7 +36,7 @@ public final class CqlRowStore implements RowStore {
     }
 
     /** Creates the tables if they are missing and returns one store per session of {@code pool}. */
-    public static List<RowStore> createStores(SessionPool pool, List<Table> tables, WorkloadSettings settings) {
+    public static List<RowStore> createStores(SessionPool pool, List<BenchTable> tables, WorkloadSettings settings) {
         tables.forEach(table -> pool.createTable(table.getCqlName(), table.getDefinition(), ""));
         var values = new RowValues(settings.seed(), settings.maxValueBytes());
         return pool.getSessions().parallelStream()
@@ -85,9 +85,9 @@ public final class CqlRowStore implements RowStore {
         });
     }
 
-    private void prepareStatements(Table table, String name) {
+    private void prepareStatements(BenchTable table, String name) {
         String columns = table.clusteringColumn + ", "
-                + table.columns.stream().map(Table.Column::name).collect(Collectors.joining(", "));
+                + table.columns.stream().map(BenchTable.Column::name).collect(Collectors.joining(", "));
         String from = " FROM %s WHERE %s = ?".formatted(name, table.partitionColumn);
         String select = "SELECT " + columns + from;
         String andRow = " AND " + table.clusteringColumn;
@@ -114,7 +114,7 @@ public final class CqlRowStore implements RowStore {
         }
         BoundStatementBuilder insert = bindRow(getStatements(partition).insert(), partition, row);
         long rowHash = RowValues.hashRow(partition.key(), row, version);
-        List<Table.Column> columns = partition.table().columns;
+        List<BenchTable.Column> columns = partition.table().columns;
         for (int index = 0; index < columns.size(); index++) {
             insert = insert.setBytesUnsafe(
                     index + 2, values.encodeCell(columns.get(index).content(), version, rowHash));

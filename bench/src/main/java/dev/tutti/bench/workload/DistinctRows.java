@@ -6,8 +6,8 @@ import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.check.ViolationKind;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.BulkExecutor;
-import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.load.PendingOperation;
 import dev.tutti.bench.workload.RowStore.Partition;
 import dev.tutti.bench.workload.RowStore.Slice;
 import dev.tutti.bench.workload.RowStore.StoredRow;
@@ -29,7 +29,7 @@ public final class DistinctRows {
     private static final int MAX_READ_ROWS = 1000;
 
     private final List<RowStore> stores;
-    private final Table table;
+    private final BenchTable table;
     private final WorkloadSettings settings;
     private final long rowCount;
     private final int rowsPerPartition;
@@ -42,7 +42,7 @@ public final class DistinctRows {
 
     public DistinctRows(
             List<RowStore> stores,
-            Table table,
+            BenchTable table,
             WorkloadSettings settings,
             long rowCount,
             int rowsPerPartition,
@@ -97,7 +97,7 @@ public final class DistinctRows {
     /** Returns a source that reads and checks the first live rows of partition 0. */
     public OperationSource createFirstRowsSource() {
         List<Integer> expected = listLiveRows(0, new Slice.Range(0, rowsPerPartition), RowStore.FIRST_ROWS_LIMIT);
-        return () -> new Operation(
+        return () -> new PendingOperation(
                 false,
                 stores.getFirst()
                         .read(getPartition(0), new Slice.First(), DefaultConsistencyLevel.QUORUM)

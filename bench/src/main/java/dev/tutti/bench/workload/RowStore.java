@@ -9,7 +9,7 @@ public interface RowStore {
     /** The LIMIT of a {@link Slice.First} read. */
     int FIRST_ROWS_LIMIT = 50;
 
-    record Partition(Table table, long key) {}
+    record Partition(BenchTable table, long key) {}
 
     /** One row of a result; {@code version} is {@code Versions.CORRUPT} if its cells match no write. */
     record StoredRow(int index, long version) {}

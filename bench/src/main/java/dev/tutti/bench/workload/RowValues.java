@@ -40,7 +40,7 @@ public final class RowValues {
         return minimum == maximum ? minimum : (int) Math.min(maximum, minimum * Math.pow(uniform, -1 / exponent));
     }
 
-    ByteBuffer encodeCell(Table.Content content, long version, long rowHash) {
+    ByteBuffer encodeCell(BenchTable.Content content, long version, long rowHash) {
         int offset = (int) rowHash & (TEXT_OFFSET_COUNT - 1);
         return switch (content) {
             case VERSION -> encodeVersion(version, rowHash);
@@ -57,7 +57,7 @@ public final class RowValues {
     /**
      * Returns the version of which {@code cells}, by column index, are the exact content, or {@link Versions#CORRUPT}.
      */
-    long decodeVersion(Table table, long partitionKey, int row, IntFunction<@Nullable ByteBuffer> cells) {
+    long decodeVersion(BenchTable table, long partitionKey, int row, IntFunction<@Nullable ByteBuffer> cells) {
         long version = readVersion(cells.apply(0));
         long rowHash = hashRow(partitionKey, row, version);
         for (int index = 0; index < table.columns.size(); index++) {

@@ -6,8 +6,8 @@ import dev.tutti.bench.check.RowChecker.ReadMode;
 import dev.tutti.bench.check.Versions;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.BulkExecutor;
-import dev.tutti.bench.load.Operation;
 import dev.tutti.bench.load.OperationSource;
+import dev.tutti.bench.load.PendingOperation;
 import dev.tutti.bench.workload.RowStore.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.function.IntUnaryOperator;
 
 /** Zolt's mix of resume positions, likes and playlist edits, with every answer checked. Confined to its creator. */
 public final class ZoltWorkload implements Workload {
-    public static final List<Table> TABLES = List.of(Table.RESUME, Table.LIKES, Table.PLAYLIST);
+    public static final List<BenchTable> TABLES = List.of(BenchTable.RESUME, BenchTable.LIKES, BenchTable.PLAYLIST);
 
     private static final int RESUME_ROW_COUNT = 5;
     private static final int LIBRARY_ROW_COUNT = 20;
@@ -45,11 +45,15 @@ public final class ZoltWorkload implements Workload {
         this.settings = settings;
         this.seeds = new SplittableRandom(settings.computePartitionKey(0));
         this.readMode = settings.getReadMode();
-        this.resume = new CheckedTable(Table.RESUME, _ -> RESUME_ROW_COUNT, startVersion, settings, violations);
+        this.resume = new CheckedTable(BenchTable.RESUME, _ -> RESUME_ROW_COUNT, startVersion, settings, violations);
         this.likes = new CheckedTable(
-                Table.LIKES, getLibrarySizes(Table.LIKES, settings), startVersion, settings, violations);
+                BenchTable.LIKES, getLibrarySizes(BenchTable.LIKES, settings), startVersion, settings, violations);
         this.playlist = new CheckedTable(
-                Table.PLAYLIST, getLibrarySizes(Table.PLAYLIST, settings), startVersion, settings, violations);
+                BenchTable.PLAYLIST,
+                getLibrarySizes(BenchTable.PLAYLIST, settings),
+                startVersion,
+                settings,
+                violations);
     }
 
     @Override
@@ -78,7 +82,7 @@ public final class ZoltWorkload implements Workload {
                 .toList();
     }
 
-    private static IntUnaryOperator getLibrarySizes(Table table, WorkloadSettings settings) {
+    private static IntUnaryOperator getLibrarySizes(BenchTable table, WorkloadSettings settings) {
         if (settings.maxPartitionRows() == 0) {
             return _ -> LIBRARY_ROW_COUNT;
         }
@@ -129,11 +133,11 @@ public final class ZoltWorkload implements Workload {
         }
 
         @Override
-        public Operation startOperation() {
+        public PendingOperation startOperation() {
             int listener = listeners.getAsInt();
             boolean isWrite = random.nextDouble() < writeShare;
             boolean hot = random.nextDouble() < settings.hotPlaylistShare();
-            return new Operation(isWrite, isWrite ? startWrite(listener, hot) : startRead(listener, hot));
+            return new PendingOperation(isWrite, isWrite ? startWrite(listener, hot) : startRead(listener, hot));
         }
 
         /** Of 27 writes: 18 resume positions, 4 likes, 1 unlike, 3 playlist writes and 1 playlist delete. */

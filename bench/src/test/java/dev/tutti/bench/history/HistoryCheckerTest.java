@@ -271,7 +271,7 @@ class HistoryCheckerTest {
             ResultRow... rows) {
         long startMicros = 1000L * (events.size() + 1);
         events.add(new Event(
-                new Request(type, 1, cellMask, value, timestampMicros, limit, pageSize, reversed, level),
+                new RecordedRequest(type, 1, cellMask, value, timestampMicros, limit, pageSize, reversed, level),
                 startMicros,
                 startMicros + 500,
                 outcome,

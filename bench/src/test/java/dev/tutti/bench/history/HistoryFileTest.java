@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class HistoryFileTest {
     private static final Event EVENT = new Event(
-            new Request(Event.Type.READ, 1, 2, 3, 4, 5, 6, true, Event.Level.QUORUM),
+            new RecordedRequest(Event.Type.READ, 1, 2, 3, 4, 5, 6, true, Event.Level.QUORUM),
             7,
             8,
             Event.Outcome.SUCCESS,

@@ -14,7 +14,7 @@ class RowValuesTest {
 
     @ParameterizedTest
     @EnumSource
-    void decodesOnlyUnchangedCellsOfSameRow(Table table) {
+    void decodesOnlyUnchangedCellsOfSameRow(BenchTable table) {
         assertThat(values.decodeVersion(table, 5, 3, column -> encodeCell(table, column, VERSION)))
                 .isEqualTo(VERSION);
         assertThat(values.decodeVersion(table, 5, 4, column -> encodeCell(table, column, VERSION)))
@@ -24,12 +24,12 @@ class RowValuesTest {
 
     @ParameterizedTest
     @EnumSource(names = {"RESUME", "PLAYLIST"})
-    void rejectsCellsOfDifferentWrites(Table table) {
+    void rejectsCellsOfDifferentWrites(BenchTable table) {
         assertThat(values.decodeVersion(table, 5, 3, column -> encodeCell(table, column, VERSION + 2L * column)))
                 .isEqualTo(Versions.CORRUPT);
     }
 
-    private ByteBuffer encodeCell(Table table, int column, long version) {
+    private ByteBuffer encodeCell(BenchTable table, int column, long version) {
         return values.encodeCell(table.columns.get(column).content(), version, RowValues.hashRow(5, 3, version));
     }
 }

@@ -7,7 +7,7 @@ import dev.tutti.server.api.AdminJson;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import java.io.PrintWriter;
 import java.time.Instant;
 import java.util.List;
@@ -72,7 +72,7 @@ public final class StatusCommand extends AdminCommand {
             throw new CommandException("repair has not passed " + time + " everywhere");
         }
         long servingCount = reports.stream()
-                .filter(report -> report.state() == NodeState.SERVING)
+                .filter(report -> report.state() == ProcessState.SERVING)
                 .count();
         if (servingCount < reports.size()) {
             throw new CommandException("only " + servingCount + " of " + reports.size() + " nodes serve clients");

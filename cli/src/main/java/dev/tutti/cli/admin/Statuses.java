@@ -3,7 +3,7 @@ package dev.tutti.cli.admin;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
@@ -32,7 +32,7 @@ public final class Statuses {
         return node.isUp()
                 && isSettled(node)
                 && report != null
-                && report.state() == NodeState.SERVING
+                && report.state() == ProcessState.SERVING
                 && report.unreadyRangeCount() == 0;
     }
 

@@ -42,7 +42,7 @@ final class ClusterBenchCommand extends Subcommand {
 
     @Override
     protected void run(PrintWriter output) throws IOException, GeneralSecurityException, InterruptedException {
-        ClusterLayout layout = options.override(LayoutOptions.DEFAULT_LAYOUT);
+        LocalClusterLayout layout = options.override(LayoutOptions.DEFAULT_LAYOUT);
         try (var temporary = new TemporaryCluster(parentDirectory, layout);
                 var outage = new RackOutage(temporary.getCluster(), output)) {
             String[] arguments = createArguments(temporary.getCluster());

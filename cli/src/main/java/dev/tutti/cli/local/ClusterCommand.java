@@ -48,8 +48,8 @@ public final class ClusterCommand {
 
         @Override
         protected void run(PrintWriter output) throws IOException, GeneralSecurityException, InterruptedException {
-            Optional<ClusterLayout> previous = LocalCluster.readLayout(directory);
-            ClusterLayout layout = options.override(previous.orElse(LayoutOptions.DEFAULT_LAYOUT));
+            Optional<LocalClusterLayout> previous = LocalCluster.readLayout(directory);
+            LocalClusterLayout layout = options.override(previous.orElse(LayoutOptions.DEFAULT_LAYOUT));
             if (previous.isPresent()) {
                 requireCompatible(LocalCluster.open(directory), layout);
             }
@@ -73,8 +73,8 @@ public final class ClusterCommand {
                     layout.getAddress(1), layout.getAddress(layout.nodeCount()), connection, directory);
         }
 
-        private void requireCompatible(LocalCluster existing, ClusterLayout layout) {
-            ClusterLayout previous = existing.getLayout();
+        private void requireCompatible(LocalCluster existing, LocalClusterLayout layout) {
+            LocalClusterLayout previous = existing.getLayout();
             boolean hasData = existing.getNode(1).getDataDirectory().toFile().exists();
             if (hasData && (!layout.subnet().equals(previous.subnet()) || layout.rackCount() != previous.rackCount())) {
                 throw new CommandException("the cluster in %s has --subnet %s and --racks %d, which cannot change"

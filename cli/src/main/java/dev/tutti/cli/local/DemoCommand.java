@@ -7,7 +7,7 @@ import dev.tutti.bench.report.Report;
 import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.HeadlineScenario;
 import dev.tutti.bench.scenario.LiveLoad;
-import dev.tutti.bench.scenario.Recovery;
+import dev.tutti.bench.scenario.RecoveryPhase;
 import dev.tutti.bench.workload.WorkloadSettings;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
@@ -74,12 +74,13 @@ public final class DemoCommand extends Subcommand {
         var scenario = new HeadlineScenario(
                 new LiveLoad(new Pace.OpenLoop(rate), phase, phase, Double.POSITIVE_INFINITY),
                 phase,
-                new Recovery(CONVERGENCE_DEADLINE, WINDOW));
+                new RecoveryPhase(CONVERGENCE_DEADLINE, WINDOW));
         var workload =
                 WorkloadSettings.createDefault(RandomGenerator.getDefault().nextLong(), listenerCount);
         var reporter = new TextReporter(output);
         Report report;
-        try (var temporary = new TemporaryCluster(parentDirectory, ClusterLayout.create(NODE_COUNT, subnet, Map.of()));
+        try (var temporary =
+                        new TemporaryCluster(parentDirectory, LocalClusterLayout.create(NODE_COUNT, subnet, Map.of()));
                 var outage = new RackOutage(temporary.getCluster(), output)) {
             output.printf("Starting %d nodes in 3 racks, in %s.%n", NODE_COUNT, temporary.getDirectory());
             temporary.getCluster().start();

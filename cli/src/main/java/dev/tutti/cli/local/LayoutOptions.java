@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The command-line form of {@link ClusterLayout}. Null means that an option was not given. */
+/** The command-line form of {@link LocalClusterLayout}. Null means that an option was not given. */
 final class LayoutOptions {
-    static final ClusterLayout DEFAULT_LAYOUT = ClusterLayout.create(3, "127.0.0", Map.of());
+    static final LocalClusterLayout DEFAULT_LAYOUT = LocalClusterLayout.create(3, "127.0.0", Map.of());
 
     @Option(names = "--nodes", paramLabel = "COUNT", description = "The number of nodes (default: 3).")
     @Nullable
@@ -48,10 +48,10 @@ final class LayoutOptions {
     @Option(names = "--secure", description = "Generate credentials, and require TLS and logins.")
     boolean secure;
 
-    ClusterLayout override(ClusterLayout base) {
+    LocalClusterLayout override(LocalClusterLayout base) {
         var allSettings = new TreeMap<>(base.settings());
         allSettings.putAll(settings);
-        return new ClusterLayout(
+        return new LocalClusterLayout(
                 Objects.requireNonNullElse(nodeCount, base.nodeCount()),
                 Objects.requireNonNullElse(rackCount, base.rackCount()),
                 Objects.requireNonNullElse(subnet, base.subnet()),

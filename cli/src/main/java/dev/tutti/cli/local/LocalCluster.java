@@ -31,14 +31,14 @@ public final class LocalCluster {
     private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(1);
 
-    private final ClusterLayout layout;
+    private final LocalClusterLayout layout;
     private final ClusterCredentials credentials;
     private final Login login;
     private final Path directory;
     private final NodeLauncher launcher;
     private final List<LocalNode> nodes;
 
-    private LocalCluster(Path directory, ClusterLayout layout, boolean isDetached) throws IOException {
+    private LocalCluster(Path directory, LocalClusterLayout layout, boolean isDetached) throws IOException {
         this.layout = layout;
         credentials = getCredentials(directory);
         login = layout.isSecure() ? Login.readAdministrator(credentials.directory()) : Login.NONE;
@@ -54,7 +54,7 @@ public final class LocalCluster {
      *
      * @param isDetached whether nodes survive the signals that the terminal sends to this process
      */
-    public static LocalCluster create(Path directory, ClusterLayout layout, boolean isDetached)
+    public static LocalCluster create(Path directory, LocalClusterLayout layout, boolean isDetached)
             throws IOException, GeneralSecurityException {
         if (layout.isSecure()) {
             getCredentials(directory)
@@ -69,20 +69,20 @@ public final class LocalCluster {
 
     /** Opens an existing cluster. Nodes that it launches are detached. */
     public static LocalCluster open(Path directory) throws IOException {
-        ClusterLayout layout = readLayout(directory)
+        LocalClusterLayout layout = readLayout(directory)
                 .orElseThrow(() -> new CommandException(directory + " holds no cluster: " + LAYOUT_FILE
                         + " is missing. 'tutti cluster start' creates it"));
         return new LocalCluster(directory, layout, true);
     }
 
-    static Optional<ClusterLayout> readLayout(Path directory) throws IOException {
+    static Optional<LocalClusterLayout> readLayout(Path directory) throws IOException {
         Path file = directory.resolve(LAYOUT_FILE);
         return Files.exists(file)
-                ? Optional.of(AdminJson.decode(Files.readAllBytes(file), ClusterLayout.class))
+                ? Optional.of(AdminJson.decode(Files.readAllBytes(file), LocalClusterLayout.class))
                 : Optional.empty();
     }
 
-    public ClusterLayout getLayout() {
+    public LocalClusterLayout getLayout() {
         return layout;
     }
 

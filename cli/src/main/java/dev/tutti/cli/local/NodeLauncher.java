@@ -15,7 +15,7 @@ import java.util.Map;
  *
  * @param isDetached whether the processes get their own sessions, and so outlive the terminal
  */
-record NodeLauncher(ClusterLayout layout, boolean isDetached) {
+record NodeLauncher(LocalClusterLayout layout, boolean isDetached) {
     private static final String LAUNCHER_PROPERTY = "tutti.launcher";
     private static final String JAVA_OPTIONS_VARIABLE = "TUTTI_JAVA_OPTIONS";
     /**

@@ -29,7 +29,7 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     public RackOutage(LocalCluster cluster, PrintWriter output) {
         this.cluster = cluster;
         this.output = output;
-        ClusterLayout layout = cluster.getLayout();
+        LocalClusterLayout layout = cluster.getLayout();
         rack = layout.getRack(Math.min(layout.rackCount(), layout.nodeCount()));
         client = cluster.getNode(1).createAdminClient();
     }
@@ -47,13 +47,14 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     }
 
     @Override
-    public Fill addNode() throws IOException, InterruptedException {
+    public BootstrapResult addNode() throws IOException, InterruptedException {
         output.println("Starting another node.");
         long startNanos = System.nanoTime();
         LocalNode node = cluster.addNode();
         var duration = Duration.ofNanos(System.nanoTime() - startNanos);
         try (AdminClient nodeClient = node.createAdminClient()) {
-            return new Fill(duration, nodeClient.call(AdminEndpoint.NODE).dataBytes());
+            return new BootstrapResult(
+                    duration, nodeClient.call(AdminEndpoint.NODE).dataBytes());
         }
     }
 

@@ -14,7 +14,7 @@ final class TemporaryCluster implements AutoCloseable {
     private final LocalCluster cluster;
     private boolean closed;
 
-    TemporaryCluster(Path parentDirectory, ClusterLayout layout) throws IOException, GeneralSecurityException {
+    TemporaryCluster(Path parentDirectory, LocalClusterLayout layout) throws IOException, GeneralSecurityException {
         directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "tutti-");
         try {
             cluster = LocalCluster.create(directory, layout, false);

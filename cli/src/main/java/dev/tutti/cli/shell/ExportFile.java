@@ -124,7 +124,7 @@ final class ExportFile {
         }
     }
 
-    /** The rights of the group of source pass to target only if isGroupKept. */
+    /** The permissions of the group of source pass to target only if isGroupKept. */
     static void copyPermissions(Path source, Path target, boolean isGroupKept) throws IOException {
         var permissions = new HashSet<>(Files.getPosixFilePermissions(source));
         byte[] acl = PosixAcls.readAcl(source);

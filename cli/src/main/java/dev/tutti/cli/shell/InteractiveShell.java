@@ -23,7 +23,7 @@ final class InteractiveShell {
     private final ShellSession session;
     private final Terminal terminal;
     private final LineReader reader;
-    private final StatementRunner runner;
+    private final ShellExecutor runner;
 
     InteractiveShell(ShellSession session, Terminal terminal, Path historyFile) {
         this.session = session;
@@ -40,7 +40,7 @@ final class InteractiveShell {
                 .option(LineReader.Option.DISABLE_EVENT_EXPANSION, true)
                 .option(LineReader.Option.INSERT_TAB, false)
                 .build();
-        runner = new StatementRunner(session, terminal.writer(), terminal.writer(), this::confirmNextPage);
+        runner = new ShellExecutor(session, terminal.writer(), terminal.writer(), this::confirmNextPage);
     }
 
     /** Returns at EXIT or the end of the input. Ctrl-C discards the line being edited. */
@@ -56,7 +56,7 @@ final class InteractiveShell {
             try {
                 for (Script.Statement statement :
                         Script.parseDecoded(reader.readLine(createPrompt())).statements()) {
-                    if (StatementRunner.isExit(statement.text())) {
+                    if (ShellExecutor.isExit(statement.text())) {
                         return;
                     }
                     runner.runStatement(statement.text());

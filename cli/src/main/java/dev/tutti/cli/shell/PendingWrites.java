@@ -44,8 +44,8 @@ final class PendingWrites {
         // The driver would draw a timestamp per attempt, with which a retry would overwrite a later line.
         BoundStatement repeatable = statement
                 .setQueryTimestamp(session.getContext().getTimestampGenerator().next())
-                // The driver takes 35 s to notice a silent node, and by then the timestamp can be older than the grace
-                // period.
+                // The driver takes 35 s to notice an unresponsive node, and by then the timestamp can be older than the
+                // grace period.
                 .setExecutionProfileName(Sessions.SPECULATIVE_PROFILE)
                 .setIdempotent(true);
         writes.add(new PendingWrite(

@@ -73,7 +73,7 @@ public final class ShellCommand extends Subcommand {
                 session.getSession().execute("USE " + keyspace);
             }
             if (script != null) {
-                runScript(script, new StatementRunner(session, output, getErrorOutput(), () -> true));
+                runScript(script, new ShellExecutor(session, output, getErrorOutput(), () -> true));
                 return;
             }
             try (Terminal terminal = TerminalBuilder.builder().system(true).build()) {
@@ -101,9 +101,9 @@ public final class ShellCommand extends Subcommand {
         }
     }
 
-    private void runScript(Script script, StatementRunner runner) {
+    private void runScript(Script script, ShellExecutor runner) {
         for (Script.Statement statement : script.statements()) {
-            if (StatementRunner.isExit(statement.text())) {
+            if (ShellExecutor.isExit(statement.text())) {
                 return;
             }
             try {

@@ -38,11 +38,12 @@ record BaseSnapshot(SnapshotDirectory directory) {
                 .map(latest -> new BaseSnapshot(latest.directory()));
     }
 
-    private static Optional<Manifest> readIfSnapshot(SnapshotDirectory sibling) {
+    private static Optional<SnapshotManifest> readIfSnapshot(SnapshotDirectory sibling) {
         try {
             return Files.isDirectory(sibling.getPartDirectory())
-                            && Manifest.readFormatVersion(sibling.getManifest()) == Manifest.FORMAT_VERSION
-                    ? Optional.of(Manifest.read(sibling.getManifest()))
+                            && SnapshotManifest.readFormatVersion(sibling.getManifest())
+                                    == SnapshotManifest.FORMAT_VERSION
+                    ? Optional.of(SnapshotManifest.read(sibling.getManifest()))
                     : Optional.empty();
         } catch (IOException | AdminException | CommandException _) {
             return Optional.empty();

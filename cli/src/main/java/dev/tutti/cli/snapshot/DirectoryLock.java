@@ -39,7 +39,7 @@ final class DirectoryLock implements Closeable {
             // The previous holder may have completed the snapshot since the first check.
             requireUnused(directory);
             for (Path entry : listEntries(directory)) {
-                if (Manifest.isPartialFile(entry)) {
+                if (SnapshotManifest.isPartialFile(entry)) {
                     Files.delete(entry);
                 }
             }
@@ -63,8 +63,8 @@ final class DirectoryLock implements Closeable {
         if (entries.contains(directory.getManifest())
                 || !(entries.contains(directory.getIncompleteManifest())
                         || entries.stream()
-                                .allMatch(entry ->
-                                        entry.equals(directory.getLockFile()) || Manifest.isPartialFile(entry)))) {
+                                .allMatch(entry -> entry.equals(directory.getLockFile())
+                                        || SnapshotManifest.isPartialFile(entry)))) {
             throw new CommandException("--directory=" + directory.root() + " must be new or empty");
         }
     }

@@ -38,7 +38,8 @@ sealed interface ImportTask {
         private static final long TARGET_BYTES = 256 << 20;
 
         /** Returns the tasks in ascending order of range, and about minCount of them or more. */
-        static List<ImportTask> list(Manifest manifest, String sourceKeyspace, RestoreTarget target, int minCount) {
+        static List<ImportTask> list(
+                SnapshotManifest manifest, String sourceKeyspace, RestoreTarget target, int minCount) {
             int rangeCount = manifest.source().rangeCount();
             long taskCount = Math.max(minCount, manifest.getSizeBytes() / TARGET_BYTES);
             var tasks = new ArrayList<ImportTask>();
@@ -46,7 +47,8 @@ sealed interface ImportTask {
             for (Part part : manifest.parts()) {
                 int[] ranges = part.fileNames().isEmpty()
                         ? new int[0]
-                        : Manifest.getRanges(part, sourceKeyspace).stream().toArray();
+                        : SnapshotManifest.getRanges(part, sourceKeyspace).stream()
+                                .toArray();
                 for (int start = 0; start < ranges.length; start += rangesPerTask) {
                     var selected = new BitSet();
                     Arrays.stream(ranges, start, Math.min(ranges.length, start + rangesPerTask))

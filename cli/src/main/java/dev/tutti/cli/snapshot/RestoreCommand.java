@@ -115,8 +115,8 @@ public final class RestoreCommand extends TransferCommand {
     }
 
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {
-        if (Manifest.readFormatVersion(file) == PageManifest.FORMAT_VERSION) {
-            PageManifest pages = Manifest.decode(file, PageManifest.class);
+        if (SnapshotManifest.readFormatVersion(file) == PageManifest.FORMAT_VERSION) {
+            PageManifest pages = SnapshotManifest.decode(file, PageManifest.class);
             pages.requireKnownTables(file);
             return new Snapshot(
                     pages.id(),
@@ -128,7 +128,7 @@ public final class RestoreCommand extends TransferCommand {
                             .<ImportTask>map(dataFile -> new ImportTask.OfPages(target, dataFile))
                             .toList());
         }
-        Manifest manifest = Manifest.read(file);
+        SnapshotManifest manifest = SnapshotManifest.read(file);
         if (!manifest.listMissingRanges().isEmpty()) {
             throw new CommandException(file + " is damaged: its parts lack ranges of keyspace "
                     + manifest.listMissingRanges().getFirst().keyspace());

@@ -113,7 +113,10 @@ final class RestoreRun {
         }
     }
 
-    /** Skips the nodes whose last call failed, unless all did, so that a stream does not wait for one silent node after another. */
+    /**
+     * Skips the nodes whose last call failed, unless all did, so that a stream does not wait for one unresponsive node
+     * after another.
+     */
     private int findNextIndex(int index) {
         return IntStream.rangeClosed(index + 1, index + addresses.size())
                 .filter(candidate -> !failedAddresses.contains(addresses.get(candidate % addresses.size())))

@@ -54,13 +54,13 @@ public final class SnapshotCommand extends TransferCommand {
                     SnapshotRun.CALL_TIMEOUT);
             Optional<BaseSnapshot> baseSnapshot = findBase(target, source);
             try (var _ = DirectoryLock.acquireLock(target)) {
-                Manifest manifest = Files.exists(target.getIncompleteManifest())
+                SnapshotManifest manifest = Files.exists(target.getIncompleteManifest())
                         ? continueSnapshot(target, source, output)
                         : startSnapshot(target, source, startTime);
                 Files.createDirectories(target.getFileDirectory());
                 Files.createDirectories(target.getPartDirectory());
                 var run = new SnapshotRun(coordinators, nodes, target, baseSnapshot.orElse(null), manifest, output);
-                Manifest complete = run.execute();
+                SnapshotManifest complete = run.execute();
                 output.printf(
                         "Saved %s to %s: %s, of which %s were copied%s.%n",
                         Quantities.formatCount(
@@ -103,13 +103,14 @@ public final class SnapshotCommand extends TransferCommand {
             return BaseSnapshot.findLatest(target, source.clusterId());
         }
         var baseDirectory = new SnapshotDirectory(base);
-        var _ = Manifest.read(baseDirectory.getManifest());
+        var _ = SnapshotManifest.read(baseDirectory.getManifest());
         return Optional.of(new BaseSnapshot(baseDirectory));
     }
 
-    private Manifest startSnapshot(SnapshotDirectory target, Source source, Instant startTime) throws IOException {
-        var manifest = new Manifest(
-                Manifest.FORMAT_VERSION,
+    private SnapshotManifest startSnapshot(SnapshotDirectory target, Source source, Instant startTime)
+            throws IOException {
+        var manifest = new SnapshotManifest(
+                SnapshotManifest.FORMAT_VERSION,
                 UUID.randomUUID().toString(),
                 startTime.toString(),
                 listRequestedKeyspaces(),
@@ -120,12 +121,13 @@ public final class SnapshotCommand extends TransferCommand {
         return manifest;
     }
 
-    private Manifest continueSnapshot(SnapshotDirectory target, Source source, PrintWriter output) throws IOException {
-        Manifest manifest = Manifest.read(target.getIncompleteManifest());
+    private SnapshotManifest continueSnapshot(SnapshotDirectory target, Source source, PrintWriter output)
+            throws IOException {
+        SnapshotManifest manifest = SnapshotManifest.read(target.getIncompleteManifest());
         if (!manifest.source().clusterId().equals(source.clusterId())) {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot of another cluster");
         }
-        if (!Manifest.hasChecksum(target.getIncompleteManifest())) {
+        if (!SnapshotManifest.hasChecksum(target.getIncompleteManifest())) {
             throw new CommandException("--directory=" + directory + " has an incomplete snapshot of an earlier release,"
                     + " whose schema was not confirmed; start again in a new directory");
         }

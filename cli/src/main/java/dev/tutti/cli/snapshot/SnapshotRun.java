@@ -67,14 +67,14 @@ final class SnapshotRun {
 
     private final Set<String> verifiedPartNames = ConcurrentHashMap.newKeySet();
     private final AtomicLong copiedBytes = new AtomicLong();
-    private Manifest manifest;
+    private SnapshotManifest manifest;
 
     SnapshotRun(
             Coordinators coordinators,
             NodeClients nodes,
             SnapshotDirectory directory,
             @Nullable BaseSnapshot base,
-            Manifest manifest,
+            SnapshotManifest manifest,
             PrintWriter output) {
         this.coordinators = coordinators;
 
@@ -89,7 +89,7 @@ final class SnapshotRun {
         return copiedBytes.get();
     }
 
-    Manifest execute() throws IOException {
+    SnapshotManifest execute() throws IOException {
         do {
             while (!manifest.listMissingRanges().isEmpty()) {
                 captureMissingRanges();
@@ -104,7 +104,7 @@ final class SnapshotRun {
 
         requireAllFiles();
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
-        Manifest.syncDirectory(directory.root());
+        SnapshotManifest.syncDirectory(directory.root());
         return manifest;
     }
 

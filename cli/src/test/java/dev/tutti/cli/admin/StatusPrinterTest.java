@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -18,7 +18,7 @@ class StatusPrinterTest {
     private static final int NODE_COUNT = 1000;
     private static final long WATERMARK_MICROS = 5_000_000;
     static final NodeReport REPORT = new NodeReport(
-            NodeState.SERVING,
+            ProcessState.SERVING,
             true,
             false,
             1,

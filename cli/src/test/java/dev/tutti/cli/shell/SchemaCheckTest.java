@@ -39,7 +39,7 @@ class SchemaCheckTest {
     @ValueSource(strings = {"COPY test.t TO '%s'", "COPY test.t FROM '%s' WITH HEADER = false"})
     void refusesCopyIfSchemaOfConnectedNodeLacksColumn(String template, @TempDir Path directory) {
         var output = new PrintWriter(Writer.nullWriter());
-        var runner = new StatementRunner(
+        var runner = new ShellExecutor(
                 new ShellSession(Login.NONE, (_, _) -> createStaleSession("id", "title", "note")),
                 output,
                 output,
@@ -52,7 +52,7 @@ class SchemaCheckTest {
     @Test
     void refusesImportWithoutHeaderIfTableWasCreatedAgainWithAnotherKey() {
         var output = new PrintWriter(Writer.nullWriter());
-        var runner = new StatementRunner(
+        var runner = new ShellExecutor(
                 new ShellSession(Login.NONE, (_, _) -> createStaleSession("title", "id")), output, output, () -> true);
 
         assertThatThrownBy(() -> runner.runStatement("COPY test.t FROM 't.csv' WITH HEADER = false"))

@@ -15,11 +15,11 @@ class NodeClientsTest {
     /** The kernel accepts the connections, and nothing reads them, as with a process that is stopped. */
     @Test
     @Timeout(60)
-    void abandonsCallToSilentNodeBeforeItsTimeout() throws IOException {
-        try (var silentNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-                var nodes = new NodeClients(address ->
-                        new AdminClient(AdminClient.Options.withoutCredentials(address, silentNode.getLocalPort())))) {
-            String address = silentNode.getInetAddress().getHostAddress();
+    void abandonsCallToUnresponsiveNodeBeforeItsTimeout() throws IOException {
+        try (var unresponsiveNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
+                var nodes = new NodeClients(address -> new AdminClient(
+                        AdminClient.Options.withoutCredentials(address, unresponsiveNode.getLocalPort())))) {
+            String address = unresponsiveNode.getInetAddress().getHostAddress();
 
             assertThatThrownBy(() -> nodes.call(
                             address, AdminEndpoint.SNAPSHOT_SOURCE, new AdminEndpoint.Empty(), RestoreRun.CALL_TIMEOUT))

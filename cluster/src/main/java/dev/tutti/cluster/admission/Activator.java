@@ -2,7 +2,7 @@ package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.gossip.StatusBoard;
+import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -17,7 +17,8 @@ import java.util.List;
 public final class Activator {
     private static final double CHECK_DELAY_INTERVALS = 0.5;
     /**
-     * For how many checks serving nodes wait for the next one that is still starting; a later epoch would redo fills.
+     * For how many checks serving nodes wait for the next one that is still starting; a later epoch would redo
+     * bootstraps.
      */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
@@ -26,7 +27,7 @@ public final class Activator {
 
     private final MemberContext context;
     private final Proposer proposer;
-    private final StatusBoard board;
+    private final LivenessTable livenessTable;
     private boolean isChecking;
     private int servingCount;
     private int deferralCount;
@@ -34,14 +35,14 @@ public final class Activator {
     /** The consecutive checks that found nodes to activate. */
     private int readyCount;
 
-    private Activator(MemberContext context, Proposer proposer, StatusBoard board) {
+    private Activator(MemberContext context, Proposer proposer, LivenessTable livenessTable) {
         this.context = context;
         this.proposer = proposer;
-        this.board = board;
+        this.livenessTable = livenessTable;
     }
 
-    public static void start(MemberContext context, Proposer proposer, StatusBoard board) {
-        var activator = new Activator(context, proposer, board);
+    public static void start(MemberContext context, Proposer proposer, LivenessTable livenessTable) {
+        var activator = new Activator(context, proposer, livenessTable);
         context.log().addListener(_ -> activator.maybeScheduleCheck());
         activator.maybeScheduleCheck();
     }
@@ -73,7 +74,7 @@ public final class Activator {
 
     private long countPrecedingAcceptors() {
         return context.getMetadata().getAcceptorIds().stream()
-                .filter(id -> id < context.localNodeId() && board.getStatus(id) != NodeStatus.DOWN)
+                .filter(id -> id < context.localNodeId() && livenessTable.getStatus(id) != NodeStatus.DOWN)
                 .count();
     }
 
@@ -84,7 +85,7 @@ public final class Activator {
 
     private List<Integer> findAdmittedIds(NodeStatus status) {
         return context.getMetadata().getNodes().stream()
-                .filter(node -> node.state() == NodeState.ADMITTED && board.getStatus(node.id()) == status)
+                .filter(node -> node.state() == NodeState.ADMITTED && livenessTable.getStatus(node.id()) == status)
                 .map(NodeInfo::id)
                 .toList();
     }

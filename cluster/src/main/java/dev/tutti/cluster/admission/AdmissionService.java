@@ -87,7 +87,7 @@ public final class AdmissionService {
     }
 
     private CompletableFuture<AdmissionResponse> proposeJoin(Candidate candidate) {
-        int firstNodeId = context.getMetadata().getSnapshot().topology().nextNodeId();
+        int firstNodeId = context.getMetadata().getCheckpoint().topology().nextNodeId();
         return createResponse(confirmCandidate(candidate)
                 .thenCompose(_ -> waitForBatch())
                 .thenCompose(_ -> proposer.propose(
@@ -99,7 +99,7 @@ public final class AdmissionService {
      * join would admit a disk that has no process, and the metadata keeps no disk ids of former members to tell.
      */
     private static void requireNoDeparture(ClusterMetadata base, int firstNodeId) {
-        for (int nodeId = firstNodeId; nodeId < base.getSnapshot().topology().nextNodeId(); nodeId++) {
+        for (int nodeId = firstNodeId; nodeId < base.getCheckpoint().topology().nextNodeId(); nodeId++) {
             NodeInfo node = base.getNode(nodeId);
             if (node == null || node.isReplacement()) {
                 throw new ChangeFailedException(

@@ -7,7 +7,7 @@ import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Proposer;
 
 /**
- * Has the acceptors start the epoch that removes a former acceptor which is leaving without ranges, since no fill
+ * Has the acceptors start the epoch that removes a former acceptor which is leaving without ranges, since no bootstrap
  * report will. Confined to the control loop.
  */
 public final class DepartureCompleter {

@@ -37,7 +37,7 @@ public final class RackCheck {
     }
 
     private static void requireRecordedRack(ClusterMetadata metadata, long diskId, String rack) {
-        NodeInfo node = Bootstrap.requireDisk(metadata, diskId);
+        NodeInfo node = NodeStartup.requireDisk(metadata, diskId);
         if (!node.rack().equals(rack)) {
             throw new MembershipException("the data directory belongs to a node with rack=" + node.rack()
                     + ", but the node was started with rack=" + rack

@@ -160,7 +160,7 @@ public final class Relocator {
 
     private void proposeIfDue() {
         ClusterMetadata metadata = context.getMetadata();
-        Bootstrap.requireProtocolVersion(metadata, local);
+        NodeStartup.requireProtocolVersion(metadata, local);
         if (isProposing || !needsRelocation(metadata, local)) {
             return;
         }

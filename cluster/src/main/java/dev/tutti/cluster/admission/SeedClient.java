@@ -180,7 +180,7 @@ final class SeedClient {
                 settings.rangeCount(),
                 settings.minGraceSeconds(),
                 computeMajorityWallMicros());
-        return Cbor.encode(MetadataEditor.found(identity, request.candidate()).getSnapshot());
+        return Cbor.encode(MetadataEditor.found(identity, request.candidate()).getCheckpoint());
     }
 
     /** Returns the latest time that more than half of the seeds have reached. The cluster clock starts from it. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyspace the keyspace of the objects; null for roles, or if there are no paths
  * @param paths as in {@link PendingChange}, and therefore part of the stored format
- * @param mayVoid whether a change of this form can itself void writes or remove a right
+ * @param mayVoid whether a change of this form can itself invalidate writes or remove a permission
  */
 public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, boolean mayVoid) {
     private static final ChangeScope EMPTY = new ChangeScope(null, List.of(), false);
@@ -41,16 +41,16 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
             case TypeChange.RenameFields renaming ->
                 createInKeyspace(true, renaming.keyspace(), "type", renaming.type());
             case RoleChange.CreateRole creation -> createForRole(false, "role", creation.role());
-            case RoleChange.CreateRoleWithRights creation -> of(creation.creation());
+            case RoleChange.CreateRoleWithPermissions creation -> of(creation.creation());
             case RoleChange.DropRole drop -> createForRole(true, "role", drop.role());
-            case RoleChange.RevokeRights revocation -> createForRole(true, "role", revocation.role(), "rights");
+            case RoleChange.RevokePermissions revocation -> createForRole(true, "role", revocation.role(), "rights");
             case RoleChange.AlterRole alteration
-            when mayRemoveRight(alteration) -> createForRole(true, "role", alteration.role(), "rights");
+            when mayRemovePermission(alteration) -> createForRole(true, "role", alteration.role(), "rights");
             default -> EMPTY;
         };
     }
 
-    private static boolean mayRemoveRight(RoleChange.AlterRole alteration) {
+    private static boolean mayRemovePermission(RoleChange.AlterRole alteration) {
         if (Boolean.FALSE.equals(alteration.isSuperuser())) {
             return true;
         }
@@ -76,7 +76,7 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
         return new ChangeScope(null, List.of(List.of(path)), mayVoid);
     }
 
-    /** Returns the paths of the changes that void a write to these columns. */
+    /** Returns the paths of the changes that invalidate a write to these columns. */
     public static List<List<String>> createWritePaths(String keyspace, String table, Stream<String> columns) {
         return Stream.concat(
                         Stream.of(createPath(keyspace, "table", table, "rows")),
@@ -99,20 +99,20 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
 
     /** Returns whether latest records a truncation or drop with this scope that planned lacks. */
     public boolean wasTruncatedBetween(ClusterMetadata planned, ClusterMetadata latest) {
-        List<Truncation> knownTruncations = planned.getSnapshot().schema().recentTruncations();
+        List<Truncation> knownTruncations = planned.getCheckpoint().schema().recentTruncations();
         return streamTruncations(latest).anyMatch(truncation -> !knownTruncations.contains(truncation));
     }
 
     /** Returns the recent truncations or drops with this scope. */
     public Stream<Truncation> streamTruncations(ClusterMetadata metadata) {
         UUID uuid = computeUuid();
-        return metadata.getSnapshot().schema().recentTruncations().stream()
+        return metadata.getCheckpoint().schema().recentTruncations().stream()
                 .filter(truncation -> truncation.tableUuid().equals(uuid));
     }
 
     /** Returns the pending changes that latest records for one of the paths. */
     public List<PendingChange> findPendingChanges(ClusterMetadata latest) {
-        return latest.getSnapshot().schema().pendingChanges().stream()
+        return latest.getCheckpoint().schema().pendingChanges().stream()
                 .filter(pending -> paths.stream().anyMatch(pending::coversPath))
                 .toList();
     }

@@ -5,11 +5,11 @@ import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNAVAILABLE;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.UNSAFE;
-import static dev.tutti.cluster.change.Draft.require;
+import static dev.tutti.cluster.change.MetadataBuilder.require;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tutti.cluster.change.RingChange.BootstrappedRange;
 import dev.tutti.cluster.change.RingChange.Candidate;
-import dev.tutti.cluster.change.RingChange.FilledRange;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
@@ -25,13 +25,13 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 
-/** Applies ring changes to a draft's members and fill reports. {@link RingReconciler} derives the placement. */
+/** Applies ring changes to a builder's members and bootstrap reports. {@link RingReconciler} derives the placement. */
 final class MembershipEditor {
 
-    private final Draft draft;
+    private final MetadataBuilder builder;
 
-    MembershipEditor(Draft draft) {
-        this.draft = draft;
+    MembershipEditor(MetadataBuilder builder) {
+        this.builder = builder;
     }
 
     void apply(RingChange change) {
@@ -44,7 +44,7 @@ final class MembershipEditor {
             case RingChange.Decommission(var nodeId) -> decommissionNode(requireNode(nodeId));
             case RingChange.RemoveNode(var nodeId) -> removeNode(requireNode(nodeId));
             case RingChange.CancelMove(var nodeId) -> cancelMove(requireNode(nodeId));
-            case RingChange.ReportFilled(var nodeId, var ranges) -> recordFills(nodeId, ranges);
+            case RingChange.ReportBootstrapped(var nodeId, var ranges) -> recordBootstraps(nodeId, ranges);
             case RingChange.RefreshAcceptors _ -> {}
         }
     }
@@ -53,21 +53,21 @@ final class MembershipEditor {
         if (!isAdmitted(candidate)) {
             requireUnusedAddress(candidate.address());
             requireCurrentProtocol(candidate);
-            requireUnambiguousRack(candidate.rack(), draft.nodes.values());
-            int id = draft.nextNodeId++;
-            UUID hostId = UUID.nameUUIDFromBytes((draft.identity.id() + "/node/" + id).getBytes(UTF_8));
+            requireUnambiguousRack(candidate.rack(), builder.nodes.values());
+            int id = builder.nextNodeId++;
+            UUID hostId = UUID.nameUUIDFromBytes((builder.identity.id() + "/node/" + id).getBytes(UTF_8));
             admit(
                     candidate,
                     id,
                     hostId,
-                    draft.keyspaces.isEmpty() ? NodeState.JOINING : NodeState.ADMITTED,
+                    builder.keyspaces.isEmpty() ? NodeState.JOINING : NodeState.ADMITTED,
                     false,
                     false);
         }
     }
 
     private void activateNode(int nodeId) {
-        draft.nodes.computeIfPresent(
+        builder.nodes.computeIfPresent(
                 nodeId, (_, node) -> node.state() == NodeState.ADMITTED ? node.withState(NodeState.JOINING) : node);
     }
 
@@ -86,17 +86,17 @@ final class MembershipEditor {
                         + "; start with that rack, and change it with `tutti set-rack`");
         if (!old.address().equals(candidate.address())) {
             requireUnusedAddress(candidate.address());
-            require(draft.isDown(old), UNAVAILABLE, describe(old) + " must be down before it is replaced");
+            require(builder.isDown(old), UNAVAILABLE, describe(old) + " must be down before it is replaced");
         }
         admit(candidate, old.id(), old.hostId(), old.state(), true, old.isMoveCancelled());
         // The new versions fence the old process and every coordinator that still counts it as a replica.
-        draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+        builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas ->
-                        replicas.isMember(old.id()) ? replicas.withReplaced(old.id(), draft.epoch) : replicas)));
+                        replicas.isMember(old.id()) ? replicas.withReplaced(old.id(), builder.epoch) : replicas)));
     }
 
     private void relocateNodes(List<Candidate> candidates) {
-        int commonVersion = NodeInfo.findCommonProtocolVersion(draft.nodes.values());
+        int commonVersion = NodeInfo.findCommonProtocolVersion(builder.nodes.values());
         var updated = new TreeMap<Integer, NodeInfo>();
         var relocatedIds = new HashSet<Integer>();
         for (Candidate candidate : candidates) {
@@ -112,21 +112,21 @@ final class MembershipEditor {
             }
         }
         var addresses = new HashSet<String>();
-        for (NodeInfo node : draft.nodes.values()) {
+        for (NodeInfo node : builder.nodes.values()) {
             String address = updated.getOrDefault(node.id(), node).address();
             require(addresses.add(address), ALREADY_EXISTS, "two members would have address=" + address);
         }
-        draft.nodes.putAll(updated);
+        builder.nodes.putAll(updated);
         // The new versions fence the coordinators and peers that still use the old endpoints.
-        draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+        builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .map(replicas -> Arrays.stream(replicas.members()).anyMatch(relocatedIds::contains)
-                        ? replicas.advance(replicas.current(), replicas.target(), draft.epoch)
+                        ? replicas.advance(replicas.current(), replicas.target(), builder.epoch)
                         : replicas)));
     }
 
     private void admit(
             Candidate candidate, int id, UUID hostId, NodeState state, boolean isReplacement, boolean isMoveCancelled) {
-        draft.nodes.put(
+        builder.nodes.put(
                 id,
                 new NodeInfo(
                         id,
@@ -136,14 +136,14 @@ final class MembershipEditor {
                         candidate.shardCount(),
                         state,
                         candidate.diskId(),
-                        draft.epoch,
+                        builder.epoch,
                         isReplacement,
                         candidate.protocolVersion(),
                         isMoveCancelled));
     }
 
     private void requireCurrentProtocol(Candidate candidate) {
-        int commonVersion = NodeInfo.findCommonProtocolVersion(draft.nodes.values());
+        int commonVersion = NodeInfo.findCommonProtocolVersion(builder.nodes.values());
         require(
                 candidate.protocolVersion() >= commonVersion,
                 INVALID,
@@ -155,10 +155,10 @@ final class MembershipEditor {
         requireNotRemoving(node);
         requireUnambiguousRack(
                 rack,
-                draft.nodes.values().stream()
+                builder.nodes.values().stream()
                         .filter(other -> other.id() != node.id())
                         .toList());
-        draft.nodes.put(node.id(), node.withRack(rack));
+        builder.nodes.put(node.id(), node.withRack(rack));
     }
 
     /** Two spellings of one rack would get two copies of a range. A cluster that has both may still use either. */
@@ -175,17 +175,17 @@ final class MembershipEditor {
 
     private void decommissionNode(NodeInfo node) {
         requireNotRemoving(node);
-        require(!draft.isDown(node), INVALID, describe(node) + " is down; start it, or use remove-node");
+        require(!builder.isDown(node), INVALID, describe(node) + " is down; start it, or use remove-node");
         requireEnoughNodesWithout(node);
-        draft.nodes.put(node.id(), node.withState(NodeState.LEAVING));
+        builder.nodes.put(node.id(), node.withState(NodeState.LEAVING));
     }
 
     private void removeNode(NodeInfo node) {
         if (node.state() != NodeState.REMOVING) {
-            require(draft.isDown(node), INVALID, describe(node) + " is not down; use decommission");
+            require(builder.isDown(node), INVALID, describe(node) + " is not down; use decommission");
             requireEnoughNodesWithout(node);
-            draft.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace));
-            draft.nodes.put(node.id(), node.withState(NodeState.REMOVING));
+            builder.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace));
+            builder.nodes.put(node.id(), node.withState(NodeState.REMOVING));
         }
     }
 
@@ -199,23 +199,23 @@ final class MembershipEditor {
         if (!isLeaving) {
             requireEnoughNodesWithout(node);
         }
-        draft.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING, true));
+        builder.nodes.put(node.id(), node.withState(isLeaving ? NodeState.JOINING : NodeState.LEAVING, true));
     }
 
     private void requireEnoughNodesWithout(NodeInfo departing) {
         if (departing.state() == NodeState.ADMITTED) {
             return;
         }
-        long remainingCount = draft.nodes.values().stream()
+        long remainingCount = builder.nodes.values().stream()
                 .filter(node -> node.id() != departing.id() && node.state().isPlaceable())
                 .count();
         require(remainingCount > 0, UNSAFE, describe(departing) + " is the last node");
-        for (KeyspaceMetadata keyspace : draft.keyspaces.values()) {
+        for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
             int factor = keyspace.replication().factor();
-            boolean losesCopies = remainingCount < factor
+            boolean losesReplicas = remainingCount < factor
                     && keyspace.replicaSets().streamValues().anyMatch(set -> set.current().length > remainingCount);
             require(
-                    !losesCopies,
+                    !losesReplicas,
                     UNSAFE,
                     "without " + describe(departing) + ", nodeCount=" + remainingCount + " is below replication factor "
                             + factor + " of keyspace " + keyspace.name()
@@ -228,7 +228,7 @@ final class MembershipEditor {
             if (replicas.isCurrent(removed.id())) {
                 long liveCount = Arrays.stream(replicas.current())
                         .mapToObj(this::requireNode)
-                        .filter(node -> node.state() != NodeState.REMOVING && !draft.isDown(node))
+                        .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                         .count();
                 require(
                         liveCount >= replicas.getIntersectionCount(),
@@ -241,28 +241,29 @@ final class MembershipEditor {
         }
     }
 
-    private void recordFills(int nodeId, List<FilledRange> ranges) {
+    private void recordBootstraps(int nodeId, List<BootstrappedRange> ranges) {
         // The ranges of one move get one version in whichever epochs they complete, so that their runs merge again.
-        draft.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
+        builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
                 .combine(
-                        markFilledRanges(keyspace, ranges),
-                        (replicas, isFilled) ->
-                                isFilled ? replicas.withFilled(nodeId, replicas.version() + 1) : replicas)));
+                        markBootstrappedRanges(keyspace, ranges),
+                        (replicas, isBootstrapped) -> isBootstrapped
+                                ? replicas.withBootstrapped(nodeId, replicas.version() + 1)
+                                : replicas)));
     }
 
     /** A report for another version of a range's replica set does not count. */
-    private RangeTable<Boolean> markFilledRanges(KeyspaceMetadata keyspace, List<FilledRange> reports) {
-        int rangeCount = draft.identity.rangeCount();
-        var filledRanges = new BitSet();
-        for (FilledRange report : reports) {
+    private RangeTable<Boolean> markBootstrappedRanges(KeyspaceMetadata keyspace, List<BootstrappedRange> reports) {
+        int rangeCount = builder.identity.rangeCount();
+        var bootstrappedRanges = new BitSet();
+        for (BootstrappedRange report : reports) {
             if (report.keyspaceId() == keyspace.id()
                     && report.range() >= 0
                     && report.range() < rangeCount
                     && keyspace.replicaSets().get(report.range()).version() == report.version()) {
-                filledRanges.set(report.range());
+                bootstrappedRanges.set(report.range());
             }
         }
-        return RangeTable.generate(rangeCount, filledRanges::get);
+        return RangeTable.generate(rangeCount, bootstrappedRanges::get);
     }
 
     private boolean isAdmitted(Candidate candidate) {
@@ -285,11 +286,11 @@ final class MembershipEditor {
     }
 
     private Optional<NodeInfo> findNode(Predicate<NodeInfo> predicate) {
-        return draft.nodes.values().stream().filter(predicate).findFirst();
+        return builder.nodes.values().stream().filter(predicate).findFirst();
     }
 
     private NodeInfo requireNode(int nodeId) {
-        NodeInfo node = draft.nodes.get(nodeId);
+        NodeInfo node = builder.nodes.get(nodeId);
         if (node == null) {
             throw new ChangeFailedException(NOT_FOUND, "nodeId=" + nodeId + " is not a member");
         }

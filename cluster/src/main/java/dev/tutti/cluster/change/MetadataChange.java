@@ -3,7 +3,10 @@ package dev.tutti.cluster.change;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
-/** A command in the metadata log. Its class's simple name is part of the stored and wire formats. */
+/**
+ * A command in the metadata log. Its {@code JsonTypeName}, by default its class's simple name, is part of the stored
+ * and wire formats.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
     @JsonSubTypes.Type(SchemaChange.CreateKeyspace.class),
@@ -22,12 +25,12 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(TypeChange.RenameFields.class),
     @JsonSubTypes.Type(TypeChange.DropType.class),
     @JsonSubTypes.Type(RoleChange.CreateRole.class),
-    @JsonSubTypes.Type(RoleChange.CreateRoleWithRights.class),
+    @JsonSubTypes.Type(RoleChange.CreateRoleWithPermissions.class),
     @JsonSubTypes.Type(RoleChange.AlterRole.class),
     @JsonSubTypes.Type(RoleChange.DropRole.class),
-    @JsonSubTypes.Type(RoleChange.GrantRights.class),
-    @JsonSubTypes.Type(RoleChange.RevokeRights.class),
-    @JsonSubTypes.Type(ConfirmAdoption.class),
+    @JsonSubTypes.Type(RoleChange.GrantPermissions.class),
+    @JsonSubTypes.Type(RoleChange.RevokePermissions.class),
+    @JsonSubTypes.Type(ConfirmEpochApplied.class),
     @JsonSubTypes.Type(IntentChange.BeginIntent.class),
     @JsonSubTypes.Type(IntentChange.EndIntent.class),
     @JsonSubTypes.Type(RingChange.Join.class),
@@ -38,7 +41,8 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.Decommission.class),
     @JsonSubTypes.Type(RingChange.RemoveNode.class),
     @JsonSubTypes.Type(RingChange.CancelMove.class),
-    @JsonSubTypes.Type(RingChange.ReportFilled.class),
+    @JsonSubTypes.Type(RingChange.ReportBootstrapped.class),
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })
-public sealed interface MetadataChange permits SchemaChange, RoleChange, RingChange, ConfirmAdoption, IntentChange {}
+public sealed interface MetadataChange
+        permits SchemaChange, RoleChange, RingChange, ConfirmEpochApplied, IntentChange {}

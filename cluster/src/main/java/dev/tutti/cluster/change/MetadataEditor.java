@@ -3,7 +3,7 @@ package dev.tutti.cluster.change;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
@@ -16,18 +16,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds one epoch from the one before. Every node computes the same result from the same inputs. */
 public final class MetadataEditor {
-    private final Draft draft;
+    private final MetadataBuilder builder;
 
     /** @param downNodeIds ascending */
     public MetadataEditor(
             ClusterMetadata base, long epoch, long wallMicros, long clusterMicros, List<Integer> downNodeIds) {
-        draft = new Draft(base.getSnapshot(), epoch, wallMicros, clusterMicros, downNodeIds);
+        builder = new MetadataBuilder(base.getCheckpoint(), epoch, wallMicros, clusterMicros, downNodeIds);
     }
 
     /** Returns epoch 1 of a cluster whose only member is the founder. */
     public static ClusterMetadata found(ClusterIdentity identity, RingChange.Candidate founder) {
         RangeTable<int[]> ring = RingPlanner.createEmptyRing(identity.rangeCount());
-        var empty = new MetadataSnapshot(
+        var empty = new MetadataCheckpoint(
                 identity,
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
@@ -39,18 +39,18 @@ public final class MetadataEditor {
     /** Returns base as a later epoch, all of whose acceptors are alive. */
     public static ClusterMetadata recover(
             ClusterMetadata base, long epoch, List<Integer> downNodeIds, int localNodeId) {
-        var draft = new Draft(base.getSnapshot(), epoch, 0, 0, downNodeIds);
+        var builder = new MetadataBuilder(base.getCheckpoint(), epoch, 0, 0, downNodeIds);
         List<NodeInfo> liveNodes = base.getNodes().stream()
-                .filter(node -> node.state() != NodeState.REMOVING && !draft.isDown(node))
+                .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                 .toList();
-        Draft.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
-        draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, draft.acceptorIds);
-        if (draft.acceptorIds.size() == 1) {
+        MetadataBuilder.require(!liveNodes.isEmpty(), ChangeFailedException.Reason.UNAVAILABLE, "no member is alive");
+        builder.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, builder.acceptorIds);
+        if (builder.acceptorIds.size() == 1) {
             // Another node may be too full to vote, whereas this one has to store the epoch for the recovery to
             // succeed.
-            draft.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, List.of(localNodeId));
+            builder.acceptorIds = AcceptorSelector.selectRecoveryAcceptors(liveNodes, List.of(localNodeId));
         }
-        return new ClusterMetadata(draft.toSnapshot());
+        return new ClusterMetadata(builder.toSnapshot());
     }
 
     /** Returns the schema and roles that change would give, or base if it would be rejected. Placement is not derived. */
@@ -61,13 +61,15 @@ public final class MetadataEditor {
         } catch (ChangeFailedException _) {
             return base;
         }
-        return new ClusterMetadata(editor.draft.toSnapshot());
+        return new ClusterMetadata(editor.builder.toSnapshot());
     }
 
-    /** Returns whether change would void writes if it followed base, and all members know {@link ChangeIntent}. */
+    /**
+     * Returns whether change would invalidate writes if it followed base, and all members know {@link ChangeIntent}.
+     */
     public static boolean needsIntent(ClusterMetadata base, SchemaChange change, long wallMicros) {
         return ChangeScope.of(change).mayVoid()
-                && previewChange(base, change, wallMicros).getSnapshot().schema().pendingChanges().stream()
+                && previewChange(base, change, wallMicros).getCheckpoint().schema().pendingChanges().stream()
                         .anyMatch(pending -> pending.epoch() > base.getEpoch());
     }
 
@@ -90,32 +92,32 @@ public final class MetadataEditor {
         var editor =
                 new MetadataEditor(base, entry.epoch(), entry.wallMicros(), entry.clusterMicros(), entry.downNodeIds());
         entry.changes().forEach(editor::applyChange);
-        new RingReconciler(editor.draft).reconcile(plannedRing);
-        return new ClusterMetadata(editor.draft.toSnapshot());
+        new RingReconciler(editor.builder).reconcile(plannedRing);
+        return new ClusterMetadata(editor.builder.toSnapshot());
     }
 
     boolean hasTable(String keyspaceName, String tableName) {
-        return SchemaEditor.findKeyspace(draft, keyspaceName)
-                .flatMap(keyspace -> new SchemaEditor(draft).findTable(keyspace, tableName))
+        return SchemaEditor.findKeyspace(builder, keyspaceName)
+                .flatMap(keyspace -> new SchemaEditor(builder).findTable(keyspace, tableName))
                 .isPresent();
     }
 
     /** @throws ChangeFailedException if the change is rejected, which leaves the editor as it was */
     public void applyChange(MetadataChange change) {
         switch (change) {
-            case SchemaChange schemaChange -> new SchemaEditor(draft).apply(schemaChange);
-            case RoleChange roleChange -> new RoleEditor(draft).apply(roleChange);
-            case RingChange ringChange -> new MembershipEditor(draft).apply(ringChange);
+            case SchemaChange schemaChange -> new SchemaEditor(builder).apply(schemaChange);
+            case RoleChange roleChange -> new RoleEditor(builder).apply(roleChange);
+            case RingChange ringChange -> new MembershipEditor(builder).apply(ringChange);
             case IntentChange.BeginIntent(var id, var ownerId, var paths) ->
-                draft.intents.add(new ChangeIntent(id, ownerId, paths, draft.epoch));
+                builder.intents.add(new ChangeIntent(id, ownerId, paths, builder.epoch));
             case IntentChange.EndIntent(long id) ->
-                Draft.require(
-                        draft.intents.removeIf(intent -> intent.id() == id),
+                MetadataBuilder.require(
+                        builder.intents.removeIf(intent -> intent.id() == id),
                         ChangeFailedException.Reason.NOT_FOUND,
                         "intentId=" + id + " has ended");
-            case ConfirmAdoption(long epoch) ->
-                Draft.require(
-                        draft.pendingChanges.removeIf(pending -> pending.epoch() <= epoch),
+            case ConfirmEpochApplied(long epoch) ->
+                MetadataBuilder.require(
+                        builder.pendingChanges.removeIf(pending -> pending.epoch() <= epoch),
                         ChangeFailedException.Reason.NOT_FOUND,
                         "no change up to epoch=" + epoch + " is pending");
         }

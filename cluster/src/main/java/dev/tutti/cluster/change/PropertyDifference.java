@@ -35,8 +35,8 @@ public final class PropertyDifference {
 
     /** Omits the records that metadata shares with baseline. */
     private static Map<String, Object> collectValues(ClusterMetadata metadata, ClusterMetadata baseline) {
-        Schema schema = metadata.getSnapshot().schema();
-        Schema baselineSchema = baseline.getSnapshot().schema();
+        Schema schema = metadata.getCheckpoint().schema();
+        Schema baselineSchema = baseline.getCheckpoint().schema();
         var values = new HashMap<String, Object>();
         for (KeyspaceMetadata keyspace : excludeShared(schema.keyspaces(), baselineSchema.keyspaces())) {
             values.put("keyspace " + keyspace.name(), List.of(keyspace.id(), keyspace.replication()));

@@ -2,6 +2,7 @@ package dev.tutti.cluster.change;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.List;
 
@@ -26,8 +27,8 @@ public sealed interface RingChange extends MetadataChange {
         }
     }
 
-    /** The version of a range's replica set at which a fill was done. */
-    record FilledRange(int keyspaceId, int range, long version) {}
+    /** The version of a range's replica set at which a bootstrap was done. */
+    record BootstrappedRange(int keyspaceId, int range, long version) {}
 
     /** Admits a new node, which gets ranges at once only while no keyspace exists. Idempotent per diskId. */
     record Join(Candidate candidate) implements RingChange {}
@@ -56,8 +57,9 @@ public sealed interface RingChange extends MetadataChange {
     /** Reverses a decommission, or turns a join into one. Repeating it has no effect. */
     record CancelMove(int nodeId) implements RingChange {}
 
-    /** Reports completed fill tasks. Entries with an obsolete version are ignored. Send many ranges at once. */
-    record ReportFilled(int nodeId, List<FilledRange> ranges) implements RingChange {}
+    /** Reports completed bootstrap tasks. Entries with an obsolete version are ignored. Send many ranges at once. */
+    @JsonTypeName("ReportFilled")
+    record ReportBootstrapped(int nodeId, List<BootstrappedRange> ranges) implements RingChange {}
 
     /** Does nothing but start an epoch, each of which replaces the acceptors that are down. */
     record RefreshAcceptors() implements RingChange {}

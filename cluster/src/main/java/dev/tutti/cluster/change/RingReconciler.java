@@ -24,10 +24,10 @@ import org.jspecify.annotations.Nullable;
  * may overlap, and cancelling one is just another change.
  */
 final class RingReconciler {
-    private final Draft draft;
+    private final MetadataBuilder builder;
 
-    RingReconciler(Draft draft) {
-        this.draft = draft;
+    RingReconciler(MetadataBuilder builder) {
+        this.builder = builder;
     }
 
     /** @param plannedRing the result of planning this epoch, or null if it is not known */
@@ -35,45 +35,46 @@ final class RingReconciler {
         if (plannedRing == null) {
             planTargetRing();
         } else {
-            draft.targetRing = plannedRing;
+            builder.targetRing = plannedRing;
         }
-        draft.keyspaces.replaceAll((_, keyspace) -> retargetKeyspace(keyspace));
+        builder.keyspaces.replaceAll((_, keyspace) -> retargetKeyspace(keyspace));
         settleRing();
         completeNodeStates();
-        draft.acceptorIds = AcceptorSelector.selectAcceptors(draft.nodes.values(), draft.acceptorIds, draft::isDown);
+        builder.acceptorIds =
+                AcceptorSelector.selectAcceptors(builder.nodes.values(), builder.acceptorIds, builder::isDown);
     }
 
     private void planTargetRing() {
-        List<NodeInfo> nodes = filterPlaceable(draft.nodes.values());
-        SortedSet<Integer> factors = collectFactors(draft.keyspaces.values());
+        List<NodeInfo> nodes = filterPlaceable(builder.nodes.values());
+        SortedSet<Integer> factors = collectFactors(builder.keyspaces.values());
         List<Integer> nodeIds = collectIds(nodes);
-        List<NodeInfo> previousNodes = filterPlaceable(draft.base.topology().nodes());
+        List<NodeInfo> previousNodes = filterPlaceable(builder.base.topology().nodes());
         List<Integer> previousIds = collectIds(previousNodes);
         if (nodeIds.equals(previousIds)
                 && collectRacks(nodes).equals(collectRacks(previousNodes))
                 && RingPlanner.getMaxSlotCount(factors)
                         == RingPlanner.getMaxSlotCount(
-                                collectFactors(draft.base.schema().keyspaces()))) {
+                                collectFactors(builder.base.schema().keyspaces()))) {
             return;
         }
         // Planning from the settled ring, not from the last target, takes back the moves that are no longer needed.
-        RangeTable<int[]> base = draft.settledRing;
-        if (draft.base.schema().keyspaces().isEmpty()) {
-            base = RingPlanner.createEmptyRing(draft.identity.rangeCount());
+        RangeTable<int[]> base = builder.settledRing;
+        if (builder.base.schema().keyspaces().isEmpty()) {
+            base = RingPlanner.createEmptyRing(builder.identity.rangeCount());
         } else if (Set.copyOf(previousIds).containsAll(nodeIds)) {
             base = keepSuccessors(Set.copyOf(nodeIds));
         }
-        draft.targetRing = RingPlanner.planRing(base, nodes, factors);
+        builder.targetRing = RingPlanner.planRing(base, nodes, factors);
     }
 
     /**
      * Returns the settled ring with each departing node replaced by the staying one that already succeeds it. A further
-     * departure only adds to that node's share, so planning its ranges anew would abandon fills for nothing.
+     * departure only adds to that node's share, so planning its ranges anew would abandon bootstraps for nothing.
      */
     private RangeTable<int[]> keepSuccessors(Set<Integer> stayingIds) {
-        return RangeTable.generate(draft.identity.rangeCount(), range -> {
-            int[] settled = draft.settledRing.get(range);
-            PrimitiveIterator.OfInt successors = Arrays.stream(draft.targetRing.get(range))
+        return RangeTable.generate(builder.identity.rangeCount(), range -> {
+            int[] settled = builder.settledRing.get(range);
+            PrimitiveIterator.OfInt successors = Arrays.stream(builder.targetRing.get(range))
                     .filter(nodeId -> stayingIds.contains(nodeId)
                             && Arrays.stream(settled).noneMatch(id -> id == nodeId))
                     .iterator();
@@ -84,22 +85,22 @@ final class RingReconciler {
     }
 
     private KeyspaceMetadata retargetKeyspace(KeyspaceMetadata keyspace) {
-        RangeTable<int[]> targets = selectReplicas(draft.targetRing, keyspace);
+        RangeTable<int[]> targets = selectReplicas(builder.targetRing, keyspace);
         return keyspace.withReplicaSets(keyspace.replicaSets().combine(targets, (replicas, target) -> {
             if (Arrays.equals(replicas.target(), target)) {
                 return replicas;
             }
-            boolean isNewKeyspace = keyspace.creationEpoch() == draft.epoch;
-            return replicas.advance(isNewKeyspace ? target : replicas.current(), target, draft.epoch);
+            boolean isNewKeyspace = keyspace.creationEpoch() == builder.epoch;
+            return replicas.advance(isNewKeyspace ? target : replicas.current(), target, builder.epoch);
         }));
     }
 
     /** A list that is only reordered waits for the last move, so that a cancellation restores the tokens. */
     private void settleRing() {
-        RangeTable<int[]> previous = draft.settledRing;
+        RangeTable<int[]> previous = builder.settledRing;
         var movingRanges = new BitSet();
         var movedRanges = new BitSet();
-        for (KeyspaceMetadata keyspace : draft.keyspaces.values()) {
+        for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
             RangeTable<int[]> settledReplicas = selectReplicas(previous, keyspace);
             for (int range = 0; range < previous.getRangeCount(); range++) {
                 ReplicaSet replicas = keyspace.replicaSets().get(range);
@@ -111,11 +112,11 @@ final class RingReconciler {
             }
         }
         movedRanges.andNot(movingRanges);
-        draft.settledRing = movingRanges.isEmpty()
-                ? draft.targetRing
+        builder.settledRing = movingRanges.isEmpty()
+                ? builder.targetRing
                 : RangeTable.generate(
                         previous.getRangeCount(),
-                        range -> (movedRanges.get(range) ? draft.targetRing : previous).get(range));
+                        range -> (movedRanges.get(range) ? builder.targetRing : previous).get(range));
     }
 
     /** Returns the keyspace's part of each preference list, ascending. */
@@ -129,7 +130,7 @@ final class RingReconciler {
     private void completeNodeStates() {
         var memberIds = new BitSet();
         var pendingIds = new BitSet();
-        draft.keyspaces.values().stream()
+        builder.keyspaces.values().stream()
                 .flatMap(keyspace -> keyspace.replicaSets().streamValues())
                 .forEach(replicas -> {
                     for (int nodeId : replicas.members()) {
@@ -139,10 +140,10 @@ final class RingReconciler {
                         }
                     }
                 });
-        draft.nodes
+        builder.nodes
                 .values()
                 .removeIf(node -> node.state().isDeparting() && !memberIds.get(node.id()) && !isLeavingAcceptor(node));
-        draft.nodes.replaceAll((nodeId, node) ->
+        builder.nodes.replaceAll((nodeId, node) ->
                 node.state() == NodeState.JOINING && !pendingIds.get(nodeId) ? node.withState(NodeState.NORMAL) : node);
     }
 
@@ -152,7 +153,7 @@ final class RingReconciler {
      */
     private boolean isLeavingAcceptor(NodeInfo node) {
         return node.state() == NodeState.LEAVING
-                && draft.base.topology().acceptorIds().contains(node.id());
+                && builder.base.topology().acceptorIds().contains(node.id());
     }
 
     private static List<NodeInfo> filterPlaceable(Collection<NodeInfo> nodes) {

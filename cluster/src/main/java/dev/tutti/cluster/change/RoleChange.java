@@ -1,17 +1,19 @@
 package dev.tutti.cluster.change;
 
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tutti.cluster.metadata.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A change of roles or their rights. */
+/** A change of roles or their permissions. */
 public sealed interface RoleChange extends MetadataChange {
     String role();
 
     record CreateRole(String role, @Nullable String passwordHash, boolean isSuperuser) implements RoleChange {}
 
     /** Creates a role and its grants in one epoch.  */
-    record CreateRoleWithRights(CreateRole creation, List<Role.Grant> grants) implements RoleChange {
+    @JsonTypeName("CreateRoleWithRights")
+    record CreateRoleWithPermissions(CreateRole creation, List<Role.Grant> grants) implements RoleChange {
         @Override
         public String role() {
             return creation.role();
@@ -33,7 +35,9 @@ public sealed interface RoleChange extends MetadataChange {
 
     record DropRole(String role) implements RoleChange {}
 
-    record GrantRights(String role, List<Role.Grant> grants) implements RoleChange {}
+    @JsonTypeName("GrantRights")
+    record GrantPermissions(String role, List<Role.Grant> grants) implements RoleChange {}
 
-    record RevokeRights(String role, List<Role.Grant> grants) implements RoleChange {}
+    @JsonTypeName("RevokeRights")
+    record RevokePermissions(String role, List<Role.Grant> grants) implements RoleChange {}
 }

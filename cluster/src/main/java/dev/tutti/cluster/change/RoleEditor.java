@@ -3,7 +3,7 @@ package dev.tutti.cluster.change;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
-import static dev.tutti.cluster.change.Draft.require;
+import static dev.tutti.cluster.change.MetadataBuilder.require;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tutti.cluster.metadata.Credentials;
@@ -13,26 +13,26 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Applies role changes to a draft. */
+/** Applies role changes to a builder. */
 final class RoleEditor {
     private static final int MAX_ROLE_COUNT = 1024;
 
-    private final Draft draft;
+    private final MetadataBuilder builder;
 
-    RoleEditor(Draft draft) {
-        this.draft = draft;
+    RoleEditor(MetadataBuilder builder) {
+        this.builder = builder;
     }
 
     void apply(RoleChange change) {
-        Role previous = draft.roles.get(change.role());
+        Role previous = builder.roles.get(change.role());
         editRole(change);
-        if (previous != null && hasLostRight(previous, draft.roles.get(change.role()))) {
-            draft.addPendingChange(change);
+        if (previous != null && hasLostPermission(previous, builder.roles.get(change.role()))) {
+            builder.addPendingChange(change);
         }
     }
 
-    /** The use of a password counts as a right. */
-    private static boolean hasLostRight(Role previous, @Nullable Role current) {
+    /** The use of a password counts as a permission. */
+    private static boolean hasLostPermission(Role previous, @Nullable Role current) {
         Credentials credentials = Credentials.of(previous);
         return current == null
                 || (previous.isSuperuser() && !current.isSuperuser())
@@ -43,14 +43,17 @@ final class RoleEditor {
     private void editRole(RoleChange change) {
         switch (change) {
             case RoleChange.CreateRole(var name, var passwordHash, var isSuperuser) -> {
-                require(!draft.roles.containsKey(name), ALREADY_EXISTS, "role " + name + " already exists");
-                require(draft.roles.size() < MAX_ROLE_COUNT, INVALID, "roleCount is at its limit of " + MAX_ROLE_COUNT);
-                putRole(new Role(name, passwordHash, isSuperuser, List.of(), draft.epoch));
+                require(!builder.roles.containsKey(name), ALREADY_EXISTS, "role " + name + " already exists");
+                require(
+                        builder.roles.size() < MAX_ROLE_COUNT,
+                        INVALID,
+                        "roleCount is at its limit of " + MAX_ROLE_COUNT);
+                putRole(new Role(name, passwordHash, isSuperuser, List.of(), builder.epoch));
             }
-            case RoleChange.CreateRoleWithRights(var creation, var grants) -> {
+            case RoleChange.CreateRoleWithPermissions(var creation, var grants) -> {
                 requireKeyspaces(grants);
                 apply(creation);
-                apply(new RoleChange.GrantRights(creation.role(), grants));
+                apply(new RoleChange.GrantPermissions(creation.role(), grants));
             }
             case RoleChange.AlterRole(var name, var passwordHash, var isSuperuser, var expectedPasswordHash) -> {
                 Role role = requireRole(name);
@@ -66,15 +69,15 @@ final class RoleEditor {
                         role.creationEpoch()));
             }
             case RoleChange.DropRole(var name) ->
-                draft.roles.remove(requireRole(name).name());
-            case RoleChange.GrantRights(var name, var grants) -> {
+                builder.roles.remove(requireRole(name).name());
+            case RoleChange.GrantPermissions(var name, var grants) -> {
                 Role role = requireRole(name);
                 requireKeyspaces(grants);
                 putRole(role.withGrants(Stream.concat(role.grants().stream(), grants.stream())
                         .distinct()
                         .toList()));
             }
-            case RoleChange.RevokeRights(var name, var grants) -> {
+            case RoleChange.RevokePermissions(var name, var grants) -> {
                 Role role = requireRole(name);
                 putRole(role.withGrants(role.grants().stream()
                         .filter(grant -> !grants.contains(grant))
@@ -87,15 +90,15 @@ final class RoleEditor {
         grants.stream()
                 .map(Role.Grant::keyspace)
                 .filter(Objects::nonNull)
-                .forEach(keyspace -> SchemaEditor.requireKeyspace(draft, keyspace));
+                .forEach(keyspace -> SchemaEditor.requireKeyspace(builder, keyspace));
     }
 
     private void putRole(Role role) {
-        draft.roles.put(role.name(), role);
+        builder.roles.put(role.name(), role);
     }
 
     private Role requireRole(String name) {
-        Role role = draft.roles.get(name);
+        Role role = builder.roles.get(name);
         if (role == null) {
             throw new ChangeFailedException(NOT_FOUND, "role " + name + " does not exist");
         }

@@ -47,7 +47,7 @@ public final class SchemaBudget {
                 .filter(node -> !node.state().isDeparting())
                 .map(NodeInfo::id)
                 .forEach(stayingIds::add);
-        base.getSnapshot()
+        base.getCheckpoint()
                 .schema()
                 .keyspaces()
                 .forEach(keyspace -> factorsByKeyspace.put(
@@ -140,7 +140,7 @@ public final class SchemaBudget {
 
     private void requireWithinHeap(String subject, long sizeBytes, int heapDivisor) {
         isExceeded = sizeBytes > heapBytes / heapDivisor;
-        Draft.require(
+        MetadataBuilder.require(
                 !isExceeded,
                 ChangeFailedException.Reason.INVALID,
                 subject + " would take " + sizeBytes + " bytes per node, above the limit of 1/" + heapDivisor

@@ -3,7 +3,7 @@ package dev.tutti.cluster.change;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
-import static dev.tutti.cluster.change.Draft.require;
+import static dev.tutti.cluster.change.MetadataBuilder.require;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
@@ -26,7 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Applies schema changes to a draft. */
+/** Applies schema changes to a builder. */
 final class SchemaEditor {
     private static final int MAX_KEYSPACE_COUNT = 64;
     private static final int MAX_TABLE_COUNT = 1024;
@@ -34,10 +34,10 @@ final class SchemaEditor {
     private static final int MAX_RECENT_TRUNCATION_COUNT = 256;
     private static final long RECENT_TRUNCATION_MICROS = TimeUnit.MINUTES.toMicros(10);
 
-    private final Draft draft;
+    private final MetadataBuilder builder;
 
-    SchemaEditor(Draft draft) {
-        this.draft = draft;
+    SchemaEditor(MetadataBuilder builder) {
+        this.builder = builder;
     }
 
     void apply(SchemaChange change) {
@@ -45,7 +45,7 @@ final class SchemaEditor {
             case SchemaChange.CreateKeyspace(var name, var replication) -> createKeyspace(name, replication);
             case SchemaChange.AlterKeyspace alteration -> alterKeyspace(alteration);
             case SchemaChange.DropKeyspace drop -> dropKeyspace(drop);
-            case TypeChange typeChange -> TypeEditor.apply(draft, typeChange);
+            case TypeChange typeChange -> TypeEditor.apply(builder, typeChange);
             case SchemaChange.CreateTable creation -> createTable(creation);
             case SchemaChange.AddColumns(var keyspace, var table, var columns, var ignoresExisting) ->
                 addColumns(requireTable(keyspace, table), columns, ignoresExisting);
@@ -57,24 +57,24 @@ final class SchemaEditor {
             case SchemaChange.DropTable(var keyspace, var table, var clientTimestamp) -> {
                 int tableId = requireTable(keyspace, table).id();
                 recordDrop(change, clientTimestamp, "table " + table);
-                draft.tables.remove(tableId);
-                draft.addPendingChange(change);
+                builder.tables.remove(tableId);
+                builder.addPendingChange(change);
             }
         }
-        draft.schemaEpoch = draft.epoch;
+        builder.schemaEpoch = builder.epoch;
     }
 
     private void createKeyspace(String name, Replication replication) {
-        require(findKeyspace(draft, name).isEmpty(), ALREADY_EXISTS, "keyspace " + name + " already exists");
-        requireWithinLimit("keyspaceCount", draft.keyspaces.size() + 1, MAX_KEYSPACE_COUNT);
-        ReplicaSet unplaced = ReplicaSet.of(new int[0], new int[0], draft.epoch);
-        var replicaSets = RangeTable.generate(draft.identity.rangeCount(), _ -> unplaced);
-        putKeyspace(new KeyspaceMetadata(draft.nextKeyspaceId, name, replication, draft.epoch, replicaSets));
-        draft.nextKeyspaceId++;
+        require(findKeyspace(builder, name).isEmpty(), ALREADY_EXISTS, "keyspace " + name + " already exists");
+        requireWithinLimit("keyspaceCount", builder.keyspaces.size() + 1, MAX_KEYSPACE_COUNT);
+        ReplicaSet unplaced = ReplicaSet.of(new int[0], new int[0], builder.epoch);
+        var replicaSets = RangeTable.generate(builder.identity.rangeCount(), _ -> unplaced);
+        putKeyspace(new KeyspaceMetadata(builder.nextKeyspaceId, name, replication, builder.epoch, replicaSets));
+        builder.nextKeyspaceId++;
     }
 
     private void alterKeyspace(SchemaChange.AlterKeyspace alteration) {
-        KeyspaceMetadata keyspace = requireKeyspace(draft, alteration.keyspace());
+        KeyspaceMetadata keyspace = requireKeyspace(builder, alteration.keyspace());
         Replication requested = alteration.replication();
         int factor = alteration.keepsHigherFactor()
                 ? Math.max(requested.factor(), keyspace.replication().factor())
@@ -88,29 +88,29 @@ final class SchemaEditor {
                 factor >= 1 && factor <= Replication.MAX_FACTOR,
                 INVALID,
                 "replication factor " + factor + " must be from 1 to " + Replication.MAX_FACTOR);
-        draft.keyspaces.put(keyspace.id(), keyspace);
+        builder.keyspaces.put(keyspace.id(), keyspace);
     }
 
     private void dropKeyspace(SchemaChange.DropKeyspace drop) {
-        KeyspaceMetadata keyspace = requireKeyspace(draft, drop.keyspace());
+        KeyspaceMetadata keyspace = requireKeyspace(builder, drop.keyspace());
         recordDrop(drop, drop.clientTimestamp(), "keyspace " + drop.keyspace());
-        draft.addPendingChange(ChangeScope.of(drop).paths().getFirst(), keyspace.listReplicaGroups());
-        draft.keyspaces.remove(keyspace.id());
-        draft.tables.values().removeIf(table -> table.keyspaceId() == keyspace.id());
-        draft.types.removeIf(type -> type.keyspaceId() == keyspace.id());
-        draft.roles.replaceAll((_, role) -> role.withGrants(role.grants().stream()
+        builder.addPendingChange(ChangeScope.of(drop).paths().getFirst(), keyspace.listReplicaGroups());
+        builder.keyspaces.remove(keyspace.id());
+        builder.tables.values().removeIf(table -> table.keyspaceId() == keyspace.id());
+        builder.types.removeIf(type -> type.keyspaceId() == keyspace.id());
+        builder.roles.replaceAll((_, role) -> role.withGrants(role.grants().stream()
                 .filter(grant -> !keyspace.name().equals(grant.keyspace()))
                 .toList()));
     }
 
     private void createTable(SchemaChange.CreateTable creation) {
-        KeyspaceMetadata keyspace = requireKeyspace(draft, creation.keyspace());
+        KeyspaceMetadata keyspace = requireKeyspace(builder, creation.keyspace());
         String name = creation.table();
         require(
                 findTable(keyspace, name).isEmpty(),
                 ALREADY_EXISTS,
                 "table " + keyspace.name() + "." + name + " already exists");
-        requireWithinLimit("tableCount", draft.tables.size() + 1, MAX_TABLE_COUNT);
+        requireWithinLimit("tableCount", builder.tables.size() + 1, MAX_TABLE_COUNT);
         checkTypes(keyspace.id(), creation.columns());
         var columns = new ArrayList<ColumnMetadata>();
         creation.columns().forEach(definition -> appendColumn(columns, 0, definition));
@@ -118,14 +118,14 @@ final class SchemaEditor {
                 countColumns(columns, ColumnKind.PARTITION_KEY) > 0,
                 INVALID,
                 "table " + name + " has no partition key");
-        UUID uuid = draft.identity.computeTableUuid(draft.nextTableId);
+        UUID uuid = builder.identity.computeTableUuid(builder.nextTableId);
         putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), creation.options());
     }
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
         TableMetadata table = requireTable(truncation.keyspace(), truncation.table());
         recordTruncation(truncation, truncation.clientTimestamp(), "truncated table " + table.name());
-        draft.addPendingChange(truncation);
+        builder.addPendingChange(truncation);
         putEmptyTable(
                 table.uuid(),
                 table.keyspaceId(),
@@ -134,7 +134,7 @@ final class SchemaEditor {
                 table.droppedColumnIds(),
                 table.columnDrops(),
                 table.options());
-        draft.tables.remove(table.id());
+        builder.tables.remove(table.id());
     }
 
     private void recordDrop(SchemaChange drop, @Nullable Long clientTimestamp, String description) {
@@ -147,8 +147,8 @@ final class SchemaEditor {
             return;
         }
         UUID uuid = ChangeScope.of(change).computeUuid();
-        List<Truncation> recent = draft.recentTruncations.stream()
-                .filter(earlier -> draft.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
+        List<Truncation> recent = builder.recentTruncations.stream()
+                .filter(earlier -> builder.wallMicros - earlier.wallMicros() < RECENT_TRUNCATION_MICROS)
                 .toList();
         require(
                 recent.stream()
@@ -157,10 +157,10 @@ final class SchemaEditor {
                 ChangeFailedException.Reason.OUTCOME_UNKNOWN,
                 "a request with the same client timestamp " + clientTimestamp + " has " + effect
                         + ", so this one was not applied again");
-        draft.recentTruncations.clear();
-        draft.recentTruncations.addAll(
+        builder.recentTruncations.clear();
+        builder.recentTruncations.addAll(
                 recent.subList(Math.max(0, recent.size() + 1 - MAX_RECENT_TRUNCATION_COUNT), recent.size()));
-        draft.recentTruncations.add(new Truncation(uuid, clientTimestamp, draft.wallMicros));
+        builder.recentTruncations.add(new Truncation(uuid, clientTimestamp, builder.wallMicros));
     }
 
     private void putEmptyTable(
@@ -171,12 +171,12 @@ final class SchemaEditor {
             List<Integer> droppedIds,
             List<ColumnDrop> drops,
             TableOptions options) {
-        var policy = new GracePolicy(computeGraceMicros(options), draft.wallMicros, Long.MIN_VALUE);
-        int id = draft.nextTableId++;
-        draft.tables.put(
+        var policy = new GracePolicy(computeGraceMicros(options), builder.wallMicros, Long.MIN_VALUE);
+        int id = builder.nextTableId++;
+        builder.tables.put(
                 id,
                 new TableMetadata(
-                        id, uuid, keyspaceId, name, columns, droppedIds, drops, options, policy, draft.epoch));
+                        id, uuid, keyspaceId, name, columns, droppedIds, drops, options, policy, builder.epoch));
     }
 
     private void addColumns(TableMetadata table, List<ColumnDefinition> definitions, boolean ignoresExisting) {
@@ -192,7 +192,7 @@ final class SchemaEditor {
     }
 
     private void checkTypes(int keyspaceId, List<ColumnDefinition> definitions) {
-        var types = new TypeEditor(draft, keyspaceId);
+        var types = new TypeEditor(builder, keyspaceId);
         definitions.forEach(
                 column -> types.checkReferences(column.type(), column.kind().isPrimaryKey()));
     }
@@ -224,9 +224,9 @@ final class SchemaEditor {
                 drops.add(new ColumnDrop(
                         name,
                         Math.max(
-                                draft.wallMicros,
+                                builder.wallMicros,
                                 table.findDrop(name).map(ColumnDrop::wallMicros).orElse(Long.MIN_VALUE)),
-                        draft.confirmedMicros));
+                        builder.confirmedMicros));
             }
         }
         List<ColumnMetadata> columns = table.columns().stream()
@@ -238,7 +238,7 @@ final class SchemaEditor {
         updateTable(table, columns, List.copyOf(droppedIds), List.copyOf(drops), table.options());
         change.columns().stream()
                 .filter(name -> table.getColumn(name) != null)
-                .forEach(name -> draft.addPendingChange(
+                .forEach(name -> builder.addPendingChange(
                         ChangeScope.createColumnPath(change.keyspace(), change.table(), name), List.of()));
     }
 
@@ -252,7 +252,7 @@ final class SchemaEditor {
                 requireNonNullElse(alteration.isInImportMode(), table.options().isInImportMode()));
         updateTable(table, table.columns(), table.droppedColumnIds(), table.columnDrops(), options);
         if (options.defaultTtlSeconds() != table.options().defaultTtlSeconds()) {
-            draft.addPendingChange(alteration);
+            builder.addPendingChange(alteration);
         }
     }
 
@@ -264,7 +264,7 @@ final class SchemaEditor {
                 .forEach(drops::add);
         // A floor in the future, from clocks that were ahead, would refuse every write. The cluster clock is no
         // bound, since it lags after a stop of all nodes.
-        long floorMicros = Math.min(inheritance.timestampFloorMicros(), draft.wallMicros);
+        long floorMicros = Math.min(inheritance.timestampFloorMicros(), builder.wallMicros);
         GracePolicy policy = table.gracePolicy();
         putTable(
                 table,
@@ -279,10 +279,10 @@ final class SchemaEditor {
     }
 
     private void correctCreationTimes() {
-        List<TableMetadata> tables = draft.tables.values().stream()
-                .filter(table -> table.gracePolicy().isCreatedInFuture(draft.latestMicros))
+        List<TableMetadata> tables = builder.tables.values().stream()
+                .filter(table -> table.gracePolicy().isCreatedInFuture(builder.latestMicros))
                 .toList();
-        require(!tables.isEmpty(), NOT_FOUND, "no table was created after nowMicros=" + draft.latestMicros);
+        require(!tables.isEmpty(), NOT_FOUND, "no table was created after nowMicros=" + builder.latestMicros);
         for (TableMetadata table : tables) {
             GracePolicy policy = table.gracePolicy();
             putTable(
@@ -291,7 +291,7 @@ final class SchemaEditor {
                     table.droppedColumnIds(),
                     table.columnDrops(),
                     table.options(),
-                    new GracePolicy(policy.graceMicros(), draft.latestMicros, policy.timestampFloorMicros()));
+                    new GracePolicy(policy.graceMicros(), builder.latestMicros, policy.timestampFloorMicros()));
         }
     }
 
@@ -301,7 +301,7 @@ final class SchemaEditor {
             List<Integer> droppedIds,
             List<ColumnDrop> drops,
             TableOptions options) {
-        GracePolicy policy = table.gracePolicy().withGrace(computeGraceMicros(options), draft.confirmedMicros);
+        GracePolicy policy = table.gracePolicy().withGrace(computeGraceMicros(options), builder.confirmedMicros);
         putTable(table, columns, droppedIds, drops, options, policy);
     }
 
@@ -312,7 +312,7 @@ final class SchemaEditor {
             List<ColumnDrop> drops,
             TableOptions options,
             GracePolicy policy) {
-        draft.tables.put(
+        builder.tables.put(
                 table.id(),
                 new TableMetadata(
                         table.id(),
@@ -324,7 +324,7 @@ final class SchemaEditor {
                         drops,
                         options,
                         policy,
-                        draft.epoch));
+                        builder.epoch));
     }
 
     private long computeGraceMicros(TableOptions options) {
@@ -332,7 +332,7 @@ final class SchemaEditor {
         require(graceSeconds >= 0, INVALID, "gc_grace_seconds=" + graceSeconds + " must not be negative");
         return options.isInImportMode()
                 ? GracePolicy.ENDLESS_GRACE_MICROS
-                : TimeUnit.SECONDS.toMicros(Math.max(graceSeconds, draft.identity.minGraceSeconds()));
+                : TimeUnit.SECONDS.toMicros(Math.max(graceSeconds, builder.identity.minGraceSeconds()));
     }
 
     private static boolean containsColumn(List<ColumnMetadata> columns, String name) {
@@ -347,26 +347,26 @@ final class SchemaEditor {
         require(value <= limit, INVALID, parameter + "=" + value + " exceeds the limit of " + limit);
     }
 
-    static Optional<KeyspaceMetadata> findKeyspace(Draft draft, String name) {
-        return draft.keyspaces.values().stream()
+    static Optional<KeyspaceMetadata> findKeyspace(MetadataBuilder builder, String name) {
+        return builder.keyspaces.values().stream()
                 .filter(keyspace -> keyspace.name().equals(name))
                 .findFirst();
     }
 
-    static KeyspaceMetadata requireKeyspace(Draft draft, String name) {
-        return findKeyspace(draft, name)
+    static KeyspaceMetadata requireKeyspace(MetadataBuilder builder, String name) {
+        return findKeyspace(builder, name)
                 .orElseThrow(() -> new ChangeFailedException(NOT_FOUND, "keyspace " + name + " does not exist"));
     }
 
     Optional<TableMetadata> findTable(KeyspaceMetadata keyspace, String name) {
-        return draft.tables.values().stream()
+        return builder.tables.values().stream()
                 .filter(table ->
                         table.keyspaceId() == keyspace.id() && table.name().equals(name))
                 .findFirst();
     }
 
     private TableMetadata requireTable(String keyspace, String name) {
-        return findTable(requireKeyspace(draft, keyspace), name)
+        return findTable(requireKeyspace(builder, keyspace), name)
                 .orElseThrow(() ->
                         new ChangeFailedException(NOT_FOUND, "table " + keyspace + "." + name + " does not exist"));
     }

@@ -3,7 +3,7 @@ package dev.tutti.cluster.change;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.ALREADY_EXISTS;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.INVALID;
 import static dev.tutti.cluster.change.ChangeFailedException.Reason.NOT_FOUND;
-import static dev.tutti.cluster.change.Draft.require;
+import static dev.tutti.cluster.change.MetadataBuilder.require;
 import static dev.tutti.cluster.change.SchemaEditor.requireWithinLimit;
 
 import dev.tutti.cluster.metadata.ColumnKind;
@@ -26,8 +26,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Applies changes of one keyspace's user-defined types to a draft. Every dependency is checked here, against the epoch
- * that the change follows, because the statement may have been compiled for an earlier one.
+ * Applies changes of one keyspace's user-defined types to a builder. Every dependency is checked here, against the
+ * epoch that the change follows, because the statement may have been compiled for an earlier one.
  */
 final class TypeEditor {
     private static final int MAX_TYPE_COUNT = 1024;
@@ -36,21 +36,21 @@ final class TypeEditor {
     private static final int MAX_EXPANDED_LENGTH = 65_535;
     private static final Pattern DURATION = Pattern.compile("\\bduration\\b");
 
-    private final Draft draft;
+    private final MetadataBuilder builder;
     private final int keyspaceId;
     private final SortedMap<String, TypeMetadata> types = new TreeMap<>();
 
-    TypeEditor(Draft draft, int keyspaceId) {
-        this.draft = draft;
+    TypeEditor(MetadataBuilder builder, int keyspaceId) {
+        this.builder = builder;
         this.keyspaceId = keyspaceId;
-        draft.types.stream()
+        builder.types.stream()
                 .filter(type -> type.keyspaceId() == keyspaceId)
                 .forEach(type -> types.put(type.name(), type));
     }
 
-    static void apply(Draft draft, TypeChange change) {
-        KeyspaceMetadata keyspace = SchemaEditor.requireKeyspace(draft, change.keyspace());
-        var editor = new TypeEditor(draft, keyspace.id());
+    static void apply(MetadataBuilder builder, TypeChange change) {
+        KeyspaceMetadata keyspace = SchemaEditor.requireKeyspace(builder, change.keyspace());
+        var editor = new TypeEditor(builder, keyspace.id());
         String label = "type " + keyspace.name() + "." + change.type();
         boolean exists = editor.types.containsKey(change.type());
         if (change instanceof TypeChange.CreateType) {
@@ -64,8 +64,8 @@ final class TypeEditor {
             case TypeChange.RenameFields renaming -> editor.renameFields(renaming);
             case TypeChange.DropType drop -> editor.dropType(drop.type());
         }
-        draft.types.removeIf(type -> type.keyspaceId() == keyspace.id());
-        draft.types.addAll(editor.types.values());
+        builder.types.removeIf(type -> type.keyspaceId() == keyspace.id());
+        builder.types.addAll(editor.types.values());
     }
 
     /** Requires the user-defined types in cqlType to exist and, for a key column, to have an order. */
@@ -87,9 +87,9 @@ final class TypeEditor {
     }
 
     private void createType(TypeChange.CreateType creation) {
-        requireWithinLimit("typeCount", draft.types.size() + 1, MAX_TYPE_COUNT);
+        requireWithinLimit("typeCount", builder.types.size() + 1, MAX_TYPE_COUNT);
         creation.fields().forEach(field -> checkReferences(field.type(), false));
-        putType(creation.type(), creation.fields(), draft.epoch);
+        putType(creation.type(), creation.fields(), builder.epoch);
     }
 
     private void addField(TypeChange.AddField addition) {
@@ -118,7 +118,7 @@ final class TypeEditor {
                 Stream.concat(type.fields().stream(), Stream.of(added)).toList(),
                 type.namingEpoch());
         outdateTables(containerNames);
-        draft.addPendingChange(addition);
+        builder.addPendingChange(addition);
     }
 
     private void renameFields(TypeChange.RenameFields change) {
@@ -138,13 +138,13 @@ final class TypeEditor {
         if (fields.equals(type.fields())) {
             return;
         }
-        putType(type.name(), List.copyOf(fields), draft.epoch);
+        putType(type.name(), List.copyOf(fields), builder.epoch);
         Set<String> containerNames = collectContainerNames(type.name());
         types.replaceAll((name, other) -> containerNames.contains(name)
-                ? new TypeMetadata(keyspaceId, name, other.fields(), draft.epoch, draft.epoch)
+                ? new TypeMetadata(keyspaceId, name, other.fields(), builder.epoch, builder.epoch)
                 : other);
         outdateTables(containerNames);
-        draft.addPendingChange(change);
+        builder.addPendingChange(change);
     }
 
     private void dropType(String name) {
@@ -175,7 +175,7 @@ final class TypeEditor {
         for (Field field : fields) {
             require(fieldNames.add(field.name()), INVALID, "duplicate field " + field.name() + " in type " + name);
         }
-        types.put(name, new TypeMetadata(keyspaceId, name, fields, namingEpoch, draft.epoch));
+        types.put(name, new TypeMetadata(keyspaceId, name, fields, namingEpoch, builder.epoch));
         var graph = new TypeGraph(types.values());
         for (TypeMetadata type : types.values()) {
             TypeGraph.Expansion expansion = graph.expand(type);
@@ -198,16 +198,16 @@ final class TypeEditor {
     private List<TableMetadata> findTables(Set<String> typeNames, Predicate<ColumnKind> isSearched) {
         Predicate<ColumnMetadata> matches =
                 column -> isSearched.test(column.kind()) && mentionsAny(column.type(), typeNames);
-        return draft.tables.values().stream()
+        return builder.tables.values().stream()
                 .filter(table -> table.keyspaceId() == keyspaceId
                         && table.columns().stream().anyMatch(matches))
                 .toList();
     }
 
-    /** Makes replicas refuse the requests of coordinators that have not adopted the change. */
+    /** Makes replicas refuse the requests of coordinators that have not applied the change. */
     private void outdateTables(Set<String> typeNames) {
         for (TableMetadata table : findTables(typeNames, _ -> true)) {
-            draft.tables.put(table.id(), table.withModificationEpoch(draft.epoch));
+            builder.tables.put(table.id(), table.withModificationEpoch(builder.epoch));
         }
     }
 

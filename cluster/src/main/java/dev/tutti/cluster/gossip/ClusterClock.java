@@ -7,34 +7,35 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 
 /**
- * The time from which stamps and seals, and so purging, are derived. It equals the wall time until that jumps. A seal
- * and a purge cannot be taken back, so this clock then goes on with the monotonic clock, and after a stop of all nodes
- * it resumes from the last seal. It skips ahead only to a peer's estimate, or to a wall time that has stood for {@link
+ * The time from which HLC times and closed timestamps, and so purging, are derived. It equals the wall time until that
+ * jumps. A closed timestamp and a purge cannot be taken back, so this clock then goes on with the monotonic clock, and
+ * after a stop of all nodes it resumes from the last closed timestamp. It skips ahead only to a peer's estimate, or to
+ * a wall time that has stood for {@link
  * #CONFIRMATION_PERIOD}. Both local clocks can be fast together, so it never passes by more than a tolerance the time
- * that a peer confirms. Never compare a stamp with the wall time. Thread-safe.
+ * that a peer confirms. Never compare an HLC time with the wall time. Thread-safe.
  */
 public final class ClusterClock {
     public static final long UNKNOWN = 0;
 
-    /** How long the wall clocks must agree on a later time before stamps follow them. */
+    /** How long the wall clocks must agree on a later time before HLC times follow them. */
     public static final Duration CONFIRMATION_PERIOD = Duration.ofHours(1);
 
     private static final long NO_ORIGIN = Long.MIN_VALUE;
 
     /** A peer's lead of up to maxOffset divided by this is ignored, or no node could slow its clock down first. */
-    private static final int ADOPTION_THRESHOLD_DIVISOR = 8;
+    private static final int ACCEPTANCE_THRESHOLD_DIVISOR = 8;
 
     /** Per tick, a clock that is ahead of the wall time loses maxOffset divided by this. */
     private static final int SLEW_DIVISOR = 16;
 
-    /** The lag has been within maxOffset of lagMicros for all stamps from startStamp on. */
-    private record LagPeriod(long startStamp, long lagMicros) {}
+    /** The lag has been within maxOffset of lagMicros for all HLC times from startHlcTime on. */
+    private record LagPeriod(long startHlcTime, long lagMicros) {}
 
     /** The estimate has been set back by totalMicros in all, last when the monitor's elapsed time was elapsedMicros. */
     private record Setbacks(long totalMicros, long elapsedMicros) {}
 
     private volatile Setbacks setbacks = new Setbacks(0, 0);
-    private final AtomicLong highestSeal = new AtomicLong(UNKNOWN);
+    private final AtomicLong highestClosedTimestamp = new AtomicLong(UNKNOWN);
     private final PeerEstimates peerEstimates;
     private final SlewMeter slewMeter;
     private final AtomicReference<LagPeriod> lagPeriod = new AtomicReference<>(new LagPeriod(UNKNOWN, 0));
@@ -45,7 +46,10 @@ public final class ClusterClock {
     /** The estimate minus the monitor's elapsed time. */
     private final AtomicLong originMicros = new AtomicLong(NO_ORIGIN);
 
-    /** Where the estimate started or last skipped to. The time before that, a stop for example, may have moved no stamp. */
+    /**
+     * Where the estimate started or last skipped to. The time before that, a stop for example, may have moved no HLC
+     * time.
+     */
     private volatile long resumptionMicros;
 
     /** The last trusted wall time minus the monitor's elapsed time. */
@@ -87,7 +91,7 @@ public final class ClusterClock {
 
     private long capAtConfirmedTime(long localMicros) {
         long toleranceMicros = monitor.getToleranceMicros();
-        long reportedMicros = Math.max(peerEstimates.getHighestMicros(), highestSeal.get());
+        long reportedMicros = Math.max(peerEstimates.getHighestMicros(), highestClosedTimestamp.get());
         if (localMicros <= reportedMicros + toleranceMicros || monitor.isOnlyMember()) {
             return localMicros;
         }
@@ -114,8 +118,10 @@ public final class ClusterClock {
         return estimateMicros - wallMicros <= maxOffsetMicros ? Math.min(estimateMicros, wallMicros) : estimateMicros;
     }
 
-    /** Returns the highest stamp that a write can have had at a past moment, or Long.MAX_VALUE if that is unknown. */
-    public long getStampBound(long momentNanos) {
+    /**
+     * Returns the highest HLC time that a write can have had at a past moment, or Long.MAX_VALUE if that is unknown.
+     */
+    public long getHlcTimeBound(long momentNanos) {
         long elapsedMicros = TimeUnit.NANOSECONDS.toMicros(clock.getMonotonicNanos() - momentNanos);
         if (!isSet()) {
             return Long.MAX_VALUE;
@@ -129,7 +135,7 @@ public final class ClusterClock {
                 + maxOffsetMicros;
     }
 
-    /** Returns what must be added to a recent stamp to get the wall time at which it was current. */
+    /** Returns what must be added to a recent HLC time to get the wall time at which it was current. */
     public long getLagMicros() {
         long origin = originMicros.get();
         long trustedOrigin = trustedOriginMicros;
@@ -139,13 +145,13 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns a wall time before which every write has a stamp at or below the given one. The present lag applies only to
-     * the stamps since it arose: it includes a stop or a jump that earlier ones preceded.
+     * Returns a wall time before which every write has an HLC time at or below the given one. The present lag applies
+     * only to the HLC times since it arose: it includes a stop or a jump that earlier ones preceded.
      */
-    public long toWallMicros(long stamp) {
+    public long toWallMicros(long hlcTime) {
         long lagMicros = getLagMicros();
         LagPeriod period = updateLagPeriod();
-        return stamp + Math.min(lagMicros, stamp >= period.startStamp() ? period.lagMicros() : 0);
+        return hlcTime + Math.min(lagMicros, hlcTime >= period.startHlcTime() ? period.lagMicros() : 0);
     }
 
     private LagPeriod updateLagPeriod() {
@@ -159,23 +165,23 @@ public final class ClusterClock {
         return originMicros.get() != NO_ORIGIN;
     }
 
-    public void adoptPeerEstimate(long peerEstimateMicros) {
+    public void acceptPeerEstimate(long peerEstimateMicros) {
         if (peerEstimateMicros == UNKNOWN) {
             return;
         }
         long estimateMicros = getLocalEstimateMicros();
-        long adoptedMicros = peerEstimateMicros;
+        long acceptedMicros = peerEstimateMicros;
         if (estimateMicros != UNKNOWN) {
             detectPause(peerEstimateMicros, estimateMicros);
             // One peer cannot move this clock past the wall time. Once it is past, the wall time is no bound.
             long wallMicros = Math.max(clock.getWallMicros(), monitor.computeMajorityMicros());
             if (estimateMicros <= wallMicros + maxOffsetMicros) {
-                adoptedMicros = Math.min(adoptedMicros, wallMicros);
+                acceptedMicros = Math.min(acceptedMicros, wallMicros);
             }
         }
         peerEstimates.recordEstimate(peerEstimateMicros);
-        if (adoptedMicros > estimateMicros + maxOffsetMicros / ADOPTION_THRESHOLD_DIVISOR) {
-            raiseTo(adoptedMicros);
+        if (acceptedMicros > estimateMicros + maxOffsetMicros / ACCEPTANCE_THRESHOLD_DIVISOR) {
+            raiseTo(acceptedMicros);
         }
     }
 
@@ -190,37 +196,39 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns whether a peer's stamp or seal is at most the allowed offset ahead of this clock. One that is further
-     * ahead, but not of the wall time, comes from a peer that has just confirmed that time, and this clock follows.
+     * Returns whether a peer's HLC time or closed timestamp is at most the allowed offset ahead of this clock. One that
+     * is further ahead, but not of the wall time, comes from a peer that has just confirmed that time, and this clock
+     * follows.
      */
-    public boolean tryReach(long stamp) {
-        if (stamp <= getMicros() + maxOffsetMicros) {
+    public boolean tryReach(long hlcTime) {
+        if (hlcTime <= getMicros() + maxOffsetMicros) {
             return true;
         }
         long wallMicros = clock.getWallMicros();
-        if (stamp > Math.max(wallMicros, getLocalMicros()) + maxOffsetMicros) {
+        if (hlcTime > Math.max(wallMicros, getLocalMicros()) + maxOffsetMicros) {
             return false;
         }
-        peerEstimates.recordEstimate(stamp);
-        raiseTo(Math.min(stamp, wallMicros));
+        peerEstimates.recordEstimate(hlcTime);
+        raiseTo(Math.min(hlcTime, wallMicros));
         return true;
     }
 
-    /** Returns whether stamp is in the future by both the wall clock and the local estimate. */
-    public boolean isInFuture(long stamp) {
-        return stamp > Math.max(clock.getWallMicros(), getLocalEstimateMicros());
+    /** Returns whether HLC time is in the future by both the wall clock and the local estimate. */
+    public boolean isInFuture(long hlcTime) {
+        return hlcTime > Math.max(clock.getWallMicros(), getLocalEstimateMicros());
     }
 
     /**
-     * Keeps the clock from being below lastSeal. If no peer has supplied an estimate, starts it from a trusted wall
-     * time, but at most maxStepMicros after lastSeal.
+     * Keeps the clock from being below lastClosedTimestamp. If no peer has supplied an estimate, starts it from a
+     * trusted wall time, but at most maxStepMicros after lastClosedTimestamp.
      */
-    public void resumeFrom(long lastSeal, long maxStepMicros) {
-        highestSeal.accumulateAndGet(lastSeal, Math::max);
+    public void resumeFrom(long lastClosedTimestamp, long maxStepMicros) {
+        highestClosedTimestamp.accumulateAndGet(lastClosedTimestamp, Math::max);
         if (isSet()) {
-            raiseTo(lastSeal);
+            raiseTo(lastClosedTimestamp);
         } else if (monitor.isTrusted()) {
-            long startMicros = Math.clamp(clock.getWallMicros(), lastSeal, lastSeal + maxStepMicros);
+            long startMicros =
+                    Math.clamp(clock.getWallMicros(), lastClosedTimestamp, lastClosedTimestamp + maxStepMicros);
             peerEstimates.recordEstimate(startMicros);
             raiseTo(startMicros);
             trustedOriginMicros = monitor.measureLocalClock();
@@ -233,8 +241,8 @@ public final class ClusterClock {
         long gainMicros = slewMeter.takeGainMicros();
         setBack(gainMicros);
         if (hasPeerEstimate && hasLiveMajority && monitor.isTrusted()) {
-            long supportedMicros =
-                    Math.max(clock.getWallMicros(), Math.max(peerEstimates.getHighestMicros(), highestSeal.get()));
+            long supportedMicros = Math.max(
+                    clock.getWallMicros(), Math.max(peerEstimates.getHighestMicros(), highestClosedTimestamp.get()));
             long excessMicros = getLocalEstimateMicros() - supportedMicros;
             setBack(excessMicros > monitor.getToleranceMicros() ? excessMicros : 0);
         }

@@ -39,7 +39,7 @@ public final class Gossiper {
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
-    private final StatusBoard board;
+    private final LivenessTable livenessTable;
     private final ClockMonitor clockMonitor;
     private final ClusterClock clusterClock;
     private final RumorTable table;
@@ -56,13 +56,13 @@ public final class Gossiper {
             MemberContext context,
             EpochFetcher fetcher,
             MetadataLease lease,
-            StatusBoard board,
+            LivenessTable livenessTable,
             ClockMonitor clockMonitor,
             ClusterClock clusterClock,
             ForeignClusterListener foreignClusterListener) {
         this.context = context;
         this.fetcher = fetcher;
-        this.board = board;
+        this.livenessTable = livenessTable;
         this.clockMonitor = clockMonitor;
         this.clusterClock = clusterClock;
         overlay = new Overlay(List.of(), context.localNodeId());
@@ -108,14 +108,14 @@ public final class Gossiper {
         overlay = new Overlay(metadata.getNodes(), context.localNodeId());
         table.removeNodes(metadata::isNodeRemoved);
         clockMonitor.setOnlyMember(metadata.getNodes().size() == 1);
-        for (int nodeId = 1; nodeId < metadata.getSnapshot().topology().nextNodeId(); nodeId++) {
+        for (int nodeId = 1; nodeId < metadata.getCheckpoint().topology().nextNodeId(); nodeId++) {
             handleRumorChange(nodeId);
         }
         updateNeighbours();
     }
 
     private void handleRumorChange(int nodeId) {
-        board.setStatus(nodeId, context.getMetadata().getNode(nodeId) == null ? null : table.getStatus(nodeId));
+        livenessTable.setStatus(nodeId, context.getMetadata().getNode(nodeId) == null ? null : table.getStatus(nodeId));
         schedulePush();
     }
 
@@ -129,8 +129,8 @@ public final class Gossiper {
         clockMonitor.recordTick(context.intervalNanos());
         // The sample of a former neighbour is never renewed, so it would confirm a drifting clock indefinitely.
         List<Integer> neighbourIds = neighbours.getAllIds();
-        clockMonitor.removeSamples(nodeId -> !board.isAlive(nodeId) || !neighbourIds.contains(nodeId));
-        clusterClock.tick(2 * board.getDownNodeIds().size()
+        clockMonitor.removeSamples(nodeId -> !livenessTable.isAlive(nodeId) || !neighbourIds.contains(nodeId));
+        clusterClock.tick(2 * livenessTable.getDownNodeIds().size()
                 < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
         List<Integer> otherIds = neighbours.otherIds();
@@ -154,7 +154,7 @@ public final class Gossiper {
     private void pushRumors() {
         updateNeighbours();
         neighbours.getAllIds().stream()
-                .filter(nodeId -> board.isAlive(nodeId) && exchange.hasUnsentRumors(nodeId))
+                .filter(nodeId -> livenessTable.isAlive(nodeId) && exchange.hasUnsentRumors(nodeId))
                 .forEach(this::contactNeighbour);
     }
 

@@ -129,7 +129,7 @@ final class RumorExchange {
                     mergeRumors(ack.rumors());
                     lease.recordPeerEpoch(ack.epoch());
                     clockMonitor.recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
-                    clusterClock.adoptPeerEstimate(ack.clusterMicros());
+                    clusterClock.acceptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());
                     return ack;
                 });
@@ -144,7 +144,7 @@ final class RumorExchange {
             return MemberContext.refuse("the node has nodeId=" + context.localNodeId());
         }
         fetcher.noticeEpoch(ping.epoch(), sender.address());
-        clusterClock.adoptPeerEstimate(ping.clusterMicros());
+        clusterClock.acceptPeerEstimate(ping.clusterMicros());
         mergeRumors(ping.rumors());
         boolean isCursorValid = ping.knownBootId() == bootId || ping.knownSequence() == Long.MAX_VALUE;
         return CompletableFuture.completedFuture(new Ack(

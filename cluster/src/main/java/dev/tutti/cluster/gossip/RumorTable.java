@@ -77,10 +77,10 @@ final class RumorTable {
             return;
         }
         // A starting node has no evidence of its own against a conviction, and should not wait for the dead.
-        boolean adoptsConviction = rumor.accusation() == Accusation.CONVICTED && !entries.containsKey(nodeId);
+        boolean acceptsConviction = rumor.accusation() == Accusation.CONVICTED && !entries.containsKey(nodeId);
         if (!rumor.isAccused()) {
             remainingTickCounts.remove(nodeId);
-        } else if (!known.isAccused() && !adoptsConviction) {
+        } else if (!known.isAccused() && !acceptsConviction) {
             remainingTickCounts.put(nodeId, SUSPICION_TICK_COUNT);
         } else if (rumor.incarnation() > known.incarnation()) {
             remainingTickCounts.replace(nodeId, SUSPICION_TICK_COUNT);

@@ -28,7 +28,7 @@ public final class EpochBroadcaster {
     /** The share of its time that a node gives to its subtree, so that a partial result still arrives in time. */
     private static final double SUBTREE_TIMEOUT_SHARE = 0.7;
 
-    /** After this long, the origin bypasses the tree, in which a silent node holds up its subtree. */
+    /** After this long, the origin bypasses the tree, in which an unresponsive node holds up its subtree. */
     static final double BYPASS_DELAY_INTERVALS = 0.5;
 
     private static final double REFUSAL_POLL_INTERVALS = 0.1;
@@ -41,10 +41,10 @@ public final class EpochBroadcaster {
      * @param nodeIds the nodes that hold the epoch durably
      * @param isRefusing the node does not, but refuses statements while its schema or roles are older
      */
-    record Adoption(List<Integer> nodeIds, boolean isRefusing) {}
+    record EpochApplication(List<Integer> nodeIds, boolean isRefusing) {}
 
-    private static final RpcMethod<Announcement, Adoption> ANNOUNCE =
-            new RpcMethod<>("metadata.announce", Announcement.class, Adoption.class);
+    private static final RpcMethod<Announcement, EpochApplication> ANNOUNCE =
+            new RpcMethod<>("metadata.announce", Announcement.class, EpochApplication.class);
 
     private final MemberContext context;
     private final EpochFetcher fetcher;
@@ -52,7 +52,7 @@ public final class EpochBroadcaster {
     private final IntPredicate isAlive;
 
     /** The highest epoch that each member has confirmed to this node. */
-    private final Map<Integer, Long> adoptedEpochs = new HashMap<>();
+    private final Map<Integer, Long> appliedEpochs = new HashMap<>();
 
     private final Set<Integer> directlyAskedIds = new HashSet<>();
     private CompletableFuture<?> latestBroadcast = CompletableFuture.completedFuture(null);
@@ -66,11 +66,11 @@ public final class EpochBroadcaster {
         context.register(ANNOUNCE, (sender, request) -> handleAnnouncement(sender.address(), request));
     }
 
-    private CompletableFuture<Adoption> handleAnnouncement(String senderAddress, Announcement request) {
+    private CompletableFuture<EpochApplication> handleAnnouncement(String senderAddress, Announcement request) {
         long deadlineNanos = context.getNowNanos() + request.timeoutNanos();
-        CompletableFuture<Adoption> answer = fetcher.fetchEpoch(request.epoch(), senderAddress)
+        CompletableFuture<EpochApplication> answer = fetcher.fetchEpoch(request.epoch(), senderAddress)
                 .thenCompose(_ -> announceToGroups(request.epoch(), request.subtreeIds(), deadlineNanos))
-                .thenApply(nodeIds -> new Adoption(
+                .thenApply(nodeIds -> new EpochApplication(
                         Stream.concat(Stream.of(context.localNodeId()), nodeIds.stream())
                                 .toList(),
                         false));
@@ -80,13 +80,13 @@ public final class EpochBroadcaster {
         return answer;
     }
 
-    private void answerOnceRefusing(long epoch, CompletableFuture<Adoption> answer) {
+    private void answerOnceRefusing(long epoch, CompletableFuture<EpochApplication> answer) {
         if (answer.isDone()) {
             return;
         }
         context.loop().schedule(context.toNanos(REFUSAL_POLL_INTERVALS), () -> {
             if (lease.tryRefuseUntil(epoch)) {
-                answer.complete(new Adoption(List.of(), true));
+                answer.complete(new EpochApplication(List.of(), true));
             }
             answerOnceRefusing(epoch, answer);
         });
@@ -94,7 +94,7 @@ public final class EpochBroadcaster {
 
     /** Announces an epoch that this node holds. Completes once every live member has confirmed or failed. */
     public CompletableFuture<?> broadcast(long epoch) {
-        adoptedEpochs.keySet().removeIf(context.getMetadata()::isNodeRemoved);
+        appliedEpochs.keySet().removeIf(context.getMetadata()::isNodeRemoved);
         var broadcast = announceToAll(epoch);
         context.loop().schedule(context.toNanos(BYPASS_DELAY_INTERVALS), () -> {
             if (!broadcast.isDone()) {
@@ -129,22 +129,22 @@ public final class EpochBroadcaster {
         long timeoutNanos = Math.max(1, deadlineNanos - context.getNowNanos());
         var request = new Announcement(context.getClusterId(), epoch, List.of(), timeoutNanos, true);
         return sendAnnouncement(nodeId, request, timeoutNanos)
-                .thenApply(
-                        adoption -> adoption.isRefusing() || adoption.nodeIds().contains(nodeId))
+                .thenApply(epochApplication -> epochApplication.isRefusing()
+                        || epochApplication.nodeIds().contains(nodeId))
                 .exceptionally(_ -> false);
     }
 
     /** Returns whether the member has confirmed to this node that it holds the epoch durably. */
-    public boolean hasAdopted(int nodeId, long epoch) {
-        return adoptedEpochs.getOrDefault(nodeId, 0L) >= epoch;
+    public boolean hasAppliedEpoch(int nodeId, long epoch) {
+        return appliedEpochs.getOrDefault(nodeId, 0L) >= epoch;
     }
 
-    private Stream<NodeInfo> streamSilentNodes(long epoch) {
-        return context.getMetadata().getNodes().stream().filter(node -> !hasAdopted(node.id(), epoch));
+    private Stream<NodeInfo> streamUnresponsiveNodes(long epoch) {
+        return context.getMetadata().getNodes().stream().filter(node -> !hasAppliedEpoch(node.id(), epoch));
     }
 
     private void announceDirectly(long epoch) {
-        for (NodeInfo node : streamSilentNodes(epoch).toList()) {
+        for (NodeInfo node : streamUnresponsiveNodes(epoch).toList()) {
             if (directlyAskedIds.add(node.id())) {
                 context.loop()
                         .requireSuccess(announceToGroup(epoch, List.of(node.id()), computeDeadlineNanos())
@@ -182,16 +182,18 @@ public final class EpochBroadcaster {
         var request = new Announcement(
                 context.getClusterId(), epoch, subtreeIds, (long) (timeoutNanos * SUBTREE_TIMEOUT_SHARE), false);
         return sendAnnouncement(remaining.getFirst(), request, timeoutNanos)
-                .thenApply(Adoption::nodeIds)
+                .thenApply(EpochApplication::nodeIds)
                 .exceptionallyCompose(_ -> announceToGroup(epoch, subtreeIds, deadlineNanos));
     }
 
-    private CompletableFuture<Adoption> sendAnnouncement(int nodeId, Announcement request, long timeoutNanos) {
+    private CompletableFuture<EpochApplication> sendAnnouncement(int nodeId, Announcement request, long timeoutNanos) {
         return context.rpc()
                 .call(context.getControlEndpoint(context.getMetadata(), nodeId), ANNOUNCE, request, timeoutNanos)
-                .thenApply(adoption -> {
-                    adoption.nodeIds().forEach(adopterId -> adoptedEpochs.merge(adopterId, request.epoch(), Math::max));
-                    return adoption;
+                .thenApply(epochApplication -> {
+                    epochApplication
+                            .nodeIds()
+                            .forEach(appliedNodeId -> appliedEpochs.merge(appliedNodeId, request.epoch(), Math::max));
+                    return epochApplication;
                 });
     }
 }

@@ -53,7 +53,7 @@ public final class EpochFetcher {
         var _ = fetchIfBehind(epoch, sourceAddress);
     }
 
-    /** Adopts whatever a peer has, by a fetch that starts now. Fails with {@link RpcException}. */
+    /** Applies whatever a peer has, by a fetch that starts now. Fails with {@link RpcException}. */
     public CompletableFuture<Void> fetchLatest(String sourceAddress) {
         return fetch(sourceAddress, false);
     }

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether this node may plan statements by its published schema and roles. A statement that changes them waits
- * only so long for a silent member, so the lease must end within that time unless the node can receive the
+ * only so long for an unresponsive member, so the lease must end within that time unless the node can receive the
  * announcement and publish its epoch. Renewal is local and sends nothing. It stops in four cases:
  *
  * <ul>

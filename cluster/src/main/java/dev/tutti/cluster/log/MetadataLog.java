@@ -5,7 +5,7 @@ import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
@@ -62,7 +62,7 @@ public final class MetadataLog {
     }
 
     public static ClusterMetadata decode(byte[] encodedSnapshot) {
-        return new ClusterMetadata(Cbor.decode(encodedSnapshot, MetadataSnapshot.class));
+        return new ClusterMetadata(Cbor.decode(encodedSnapshot, MetadataCheckpoint.class));
     }
 
     public ClusterMetadata getMetadata() {
@@ -122,8 +122,8 @@ public final class MetadataLog {
     }
 
     /**
-     * Adopts an entry that Paxos has decided, unless it is known already. Planning a ring takes up to seconds, for which
-     * the control loop must not stall, or {@link MetadataLease} would hold the node's statements.
+     * Applies an entry that Paxos has decided, unless it is known already. Planning a ring takes up to seconds, for
+     * which the control loop must not stall, or {@link MetadataLease} would hold the node's statements.
      */
     public CompletableFuture<Void> append(LogEntry entry) {
         ClusterMetadata base = head;
@@ -140,20 +140,20 @@ public final class MetadataLog {
 
     private static Successor computeSuccessor(ClusterMetadata base, LogEntry entry) {
         ClusterMetadata next = MetadataEditor.apply(base, entry);
-        byte[] encoded = Cbor.encode(next.getSnapshot());
-        RangeTable<int[]> ring = next.getSnapshot().topology().targetRing();
-        boolean isPlanned = !ring.equals(base.getSnapshot().topology().targetRing());
+        byte[] encoded = Cbor.encode(next.getCheckpoint());
+        RangeTable<int[]> ring = next.getCheckpoint().topology().targetRing();
+        boolean isPlanned = !ring.equals(base.getCheckpoint().topology().targetRing());
         return new Successor(new Decision(entry, isPlanned ? ring : null, Bytes.computeHash(encoded)), next, encoded);
     }
 
     /**
-     * Adopts whatever is new in a peer's delta.
+     * Applies whatever is new in a peer's delta.
      *
      * @return false if an entry gives another result here than at the peer, as it may between software versions
      */
     boolean applyDelta(Delta delta) {
         if (delta.snapshot() != null) {
-            installSnapshot(delta.snapshot());
+            installCheckpoint(delta.snapshot());
         }
         for (Decision decision : delta.decisions()) {
             if (decision.entry().epoch() == getHeadEpoch() + 1 && !tryReplay(decision)) {
@@ -163,7 +163,7 @@ public final class MetadataLog {
         return true;
     }
 
-    public void installSnapshot(byte[] encodedSnapshot) {
+    public void installCheckpoint(byte[] encodedSnapshot) {
         ClusterMetadata metadata = decode(encodedSnapshot);
         if (metadata.getEpoch() > getHeadEpoch()) {
             decisions.clear();
@@ -178,7 +178,7 @@ public final class MetadataLog {
         } catch (ChangeFailedException _) {
             return false;
         }
-        byte[] encoded = Cbor.encode(next.getSnapshot());
+        byte[] encoded = Cbor.encode(next.getCheckpoint());
         if (Bytes.computeHash(encoded) != decision.snapshotHash()) {
             return false;
         }

@@ -3,8 +3,9 @@ package dev.tutti.cluster.metadata;
 import java.util.List;
 
 /**
- * Announces a schema change that voids writes. The change is decided only while its intent is in the metadata, and
- * members delay the writes that it would void meanwhile. So it voids no write that began after its proposer failed.
+ * Announces a schema change that invalidates writes. The change is decided only while its intent is in the metadata,
+ * and members delay the writes that it would invalidate meanwhile. So it invalidates no write that began after its
+ * proposer failed.
  *
  * @param id random
  * @param ownerId the member that proposes the change

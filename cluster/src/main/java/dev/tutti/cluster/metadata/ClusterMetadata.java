@@ -23,14 +23,14 @@ public final class ClusterMetadata {
     /** A range has at least 2^48 tokens, so hardly any key falls between those that its nodes advertise. */
     private static final long TOKENS_PER_SLOT = 1 << 16;
 
-    private final MetadataSnapshot snapshot;
+    private final MetadataCheckpoint snapshot;
     private final int protocolVersion;
     private final @Nullable NodeInfo[] nodesById;
     private final @Nullable KeyspaceMetadata[] keyspacesById;
     private final @Nullable TableMetadata[] tablesById;
     private final @Nullable Endpoint[][] endpointsByNodeId;
 
-    public ClusterMetadata(MetadataSnapshot snapshot) {
+    public ClusterMetadata(MetadataCheckpoint snapshot) {
         this.snapshot = snapshot;
         protocolVersion = NodeInfo.findCommonProtocolVersion(getNodes());
         Schema schema = snapshot.schema();
@@ -44,7 +44,7 @@ public final class ClusterMetadata {
         }
     }
 
-    public MetadataSnapshot getSnapshot() {
+    public MetadataCheckpoint getCheckpoint() {
         return snapshot;
     }
 
@@ -235,21 +235,21 @@ public final class ClusterMetadata {
                 .sum();
     }
 
-    /** Returns the ranges that the node has yet to report filled, ascending by keyspace and range. */
-    public List<FillTask> getFillTasks(int nodeId) {
-        var tasks = new ArrayList<FillTask>();
+    /** Returns the ranges that the node has yet to report bootstrapped, ascending by keyspace and range. */
+    public List<BootstrapTask> getBootstrapTasks(int nodeId) {
+        var tasks = new ArrayList<BootstrapTask>();
         for (KeyspaceMetadata keyspace : getKeyspaces()) {
             for (int range = 0; range < getRangeCount(); range++) {
-                if (keyspace.replicaSets().get(range).isUnfilled(nodeId)) {
-                    tasks.add(createFillTask(nodeId, keyspace.id(), range));
+                if (keyspace.replicaSets().get(range).needsBootstrap(nodeId)) {
+                    tasks.add(createBootstrapTask(nodeId, keyspace.id(), range));
                 }
             }
         }
         return tasks;
     }
 
-    /** Returns what the node must pull before it reports the range filled. */
-    public FillTask createFillTask(int nodeId, int keyspaceId, int range) {
+    /** Returns what the node must pull before it reports the range bootstrapped. */
+    public BootstrapTask createBootstrapTask(int nodeId, int keyspaceId, int range) {
         ReplicaSet replicas = getReplicaSet(keyspaceId, range);
         int[] sources = Arrays.stream(replicas.current())
                 .filter(id -> id != nodeId && requireNode(id).state() != NodeState.REMOVING)
@@ -258,7 +258,7 @@ public final class ClusterMetadata {
                 Arrays.stream(sources).filter(id -> !replicas.isTarget(id)).toArray();
         boolean isRetained = replicas.isCurrent(nodeId);
         int requiredCount = replicas.getIntersectionCount() - (isRetained ? 1 : 0);
-        return new FillTask(keyspaceId, range, replicas.version(), sources, departing, requiredCount, isRetained);
+        return new BootstrapTask(keyspaceId, range, replicas.version(), sources, departing, requiredCount, isRetained);
     }
 
     /**

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Ties purging to the refusal of backdated writes: a timestamp that may be purged at some time is refused at every
- * later stamp, so no write can slip under a purged tombstone.
+ * later HLC time, so no write can slip under a purged tombstone.
  *
  * @param graceMicros the table's grace period, raised to the cluster's minimum
  * @param creationMicros the wall time at which the table was created or last truncated
@@ -17,26 +17,26 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
     private static final long MAX_CREATION_LEAD_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     /**
-     * Returns the highest stamp, timestamp and expiry of a tombstone that may be purged at a range watermark, or
+     * Returns the highest HLC time, timestamp and expiry of a tombstone that may be purged at a range watermark, or
      * {@link Long#MIN_VALUE} while the table is younger than its grace period.
      */
     public long getPurgeHorizonMicros(long watermarkMicros) {
         return watermarkMicros < creationMicros + graceMicros ? Long.MIN_VALUE : watermarkMicros - graceMicros;
     }
 
-    /** Returns whether a write with this timestamp must be refused when its stamp is stampMicros. */
-    public boolean isBackdated(long timestampMicros, long stampMicros) {
-        return timestampMicros <= getRefusalHorizonMicros(stampMicros);
+    /** Returns whether a write with this timestamp must be refused when its HLC time is hlcTimeMicros. */
+    public boolean isBackdated(long timestampMicros, long hlcTimeMicros) {
+        return timestampMicros <= getRefusalHorizonMicros(hlcTimeMicros);
     }
 
-    /** Returns the highest timestamp that is refused at stampMicros. */
-    public long getRefusalHorizonMicros(long stampMicros) {
-        return Math.max(timestampFloorMicros, getPurgeHorizonMicros(stampMicros));
+    /** Returns the highest timestamp that is refused at hlcTimeMicros. */
+    public long getRefusalHorizonMicros(long hlcTimeMicros) {
+        return Math.max(timestampFloorMicros, getPurgeHorizonMicros(hlcTimeMicros));
     }
 
-    /** Says which timestamps are refused at stampMicros, why, and how to import them. */
-    public String explainRefusal(long stampMicros) {
-        return "The table refuses timestamps up to " + getRefusalHorizonMicros(stampMicros)
+    /** Says which timestamps are refused at hlcTimeMicros, why, and how to import them. */
+    public String explainRefusal(long hlcTimeMicros) {
+        return "The table refuses timestamps up to " + getRefusalHorizonMicros(hlcTimeMicros)
                 + ", in microseconds since the Unix epoch, because it may have purged the deletes of such writes."
                 + (graceMicros == ENDLESS_GRACE_MICROS
                         ? " It had outlived its grace period before import_mode was set."

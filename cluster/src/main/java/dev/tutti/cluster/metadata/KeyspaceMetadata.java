@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * A keyspace and the replicas of its ranges.
  *
  * @param id positive and never reused
- * @param creationEpoch members admitted at this epoch started with an empty range and had nothing to fill
+ * @param creationEpoch members admitted at this epoch started with an empty range and had nothing to bootstrap
  */
 public record KeyspaceMetadata(
         int id, String name, Replication replication, long creationEpoch, RangeTable<ReplicaSet> replicaSets) {

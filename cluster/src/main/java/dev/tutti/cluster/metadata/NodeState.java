@@ -4,7 +4,7 @@ package dev.tutti.cluster.metadata;
 public enum NodeState {
     /** A member without ranges, which requests therefore never wait for. Becomes JOINING once it serves. */
     ADMITTED,
-    /** Still filling some of its ranges. Becomes NORMAL by itself, or LEAVING if the join is cancelled. */
+    /** Still bootstrapping some of its ranges. Becomes NORMAL by itself, or LEAVING if the join is cancelled. */
     JOINING,
     NORMAL,
     /** Alive and handing over its ranges. Disappears from the metadata when it has none left. */

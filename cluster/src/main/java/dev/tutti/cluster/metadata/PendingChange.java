@@ -5,8 +5,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A change that voids writes or removes a right, and that some member may not have adopted. It stays in the metadata
- * until all have, so that any node can hold back a later statement about the same object.
+ * A change that invalidates writes or removes a permission, and that some member may not have applied. It stays in the
+ * metadata until all have, so that any node can hold back a later statement about the same object.
  *
  * @param path names what was changed, from the outermost object inward
  * @param replicaGroups of a dropped keyspace, as by {@link KeyspaceMetadata#listReplicaGroups}; otherwise empty

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -14,12 +15,17 @@ import java.util.stream.IntStream;
  * @param members the union of current and target
  * @param admissionEpochs per index of members, the epoch since which that node has been a member without a break and
  *     with the same disk; whatever the node stored for the range before that epoch is obsolete
- * @param unfilled the nodes of target that have yet to report the range filled at this version
+ * @param pendingBootstrap the nodes of target that have yet to report the range bootstrapped at this version
  */
 public record ReplicaSet(
-        int[] current, int[] target, long version, int[] members, long[] admissionEpochs, int[] unfilled) {
+        int[] current,
+        int[] target,
+        long version,
+        int[] members,
+        long[] admissionEpochs,
+        @JsonProperty("unfilled") int[] pendingBootstrap) {
 
-    /** Creates a set whose members were all admitted at version, and of which none has reported a fill. */
+    /** Creates a set whose members were all admitted at version, and of which none has reported a bootstrap. */
     public static ReplicaSet of(int[] current, int[] target, long version) {
         int[] members = IntStream.concat(Arrays.stream(current), Arrays.stream(target))
                 .distinct()
@@ -27,16 +33,16 @@ public record ReplicaSet(
                 .toArray();
         var admissionEpochs = new long[members.length];
         Arrays.fill(admissionEpochs, version);
-        // A majority of a larger current may share no node with a majority of target, so all of target must fill.
+        // A majority of a larger current may share no node with a majority of target, so all of target must bootstrap.
         boolean isShrinking = target.length < current.length;
-        int[] unfilled = Arrays.stream(target)
+        int[] pendingBootstrap = Arrays.stream(target)
                 .filter(nodeId -> isShrinking || !containsId(current, nodeId))
                 .toArray();
-        return new ReplicaSet(current, target, version, members, admissionEpochs, unfilled);
+        return new ReplicaSet(current, target, version, members, admissionEpochs, pendingBootstrap);
     }
 
     public boolean isMoving() {
-        return unfilled.length > 0;
+        return pendingBootstrap.length > 0;
     }
 
     public boolean isMember(int nodeId) {
@@ -51,8 +57,8 @@ public record ReplicaSet(
         return containsId(target, nodeId);
     }
 
-    public boolean isUnfilled(int nodeId) {
-        return containsId(unfilled, nodeId);
+    public boolean needsBootstrap(int nodeId) {
+        return containsId(pendingBootstrap, nodeId);
     }
 
     /** Returns the admission epoch of a member, or -1 for another node. */
@@ -66,7 +72,9 @@ public record ReplicaSet(
         return (current.length + 1) / 2;
     }
 
-    /** Returns the next version of this set, with no fill reported. Members that stay keep their admission epochs. */
+    /**
+     * Returns the next version of this set, with no bootstrap reported. Members that stay keep their admission epochs.
+     */
     public ReplicaSet advance(int[] newCurrent, int[] newTarget, long epoch) {
         ReplicaSet next = of(newCurrent, newTarget, epoch);
         for (int i = 0; i < next.members.length; i++) {
@@ -84,12 +92,13 @@ public record ReplicaSet(
         return next;
     }
 
-    /** Records a node's fill. The last one makes target current, with completedVersion. */
-    public ReplicaSet withFilled(int nodeId, long completedVersion) {
-        if (!isUnfilled(nodeId)) {
+    /** Records a node's bootstrap. The last one makes target current, with completedVersion. */
+    public ReplicaSet withBootstrapped(int nodeId, long completedVersion) {
+        if (!needsBootstrap(nodeId)) {
             return this;
         }
-        int[] remaining = Arrays.stream(unfilled).filter(id -> id != nodeId).toArray();
+        int[] remaining =
+                Arrays.stream(pendingBootstrap).filter(id -> id != nodeId).toArray();
         return remaining.length == 0
                 ? advance(target, target, completedVersion)
                 : new ReplicaSet(current, target, version, members, admissionEpochs, remaining);
@@ -106,7 +115,7 @@ public record ReplicaSet(
                 && Arrays.equals(current, that.current)
                 && Arrays.equals(target, that.target)
                 && Arrays.equals(admissionEpochs, that.admissionEpochs)
-                && Arrays.equals(unfilled, that.unfilled);
+                && Arrays.equals(pendingBootstrap, that.pendingBootstrap);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.metadata;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,19 +12,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record Role(
         String name, @Nullable String passwordHash, boolean isSuperuser, List<Grant> grants, long creationEpoch) {
-    public enum Right {
+    public enum Permission {
         READ,
         WRITE,
         /** Changes the schema. */
         ADMIN
     }
 
-    /** A right on one keyspace, or on all if keyspace is null. */
-    public record Grant(@Nullable String keyspace, Right right) {}
+    /** A permission on one keyspace, or on all if keyspace is null. */
+    public record Grant(
+            @Nullable String keyspace,
+            @JsonProperty("right") Permission permission) {}
 
     /** Returns whether the role has the right on a keyspace, or on all keyspaces if keyspace is null. */
-    public boolean hasRight(@Nullable String keyspace, Right right) {
-        return isSuperuser || grants.contains(new Grant(keyspace, right)) || grants.contains(new Grant(null, right));
+    public boolean hasPermission(@Nullable String keyspace, Permission permission) {
+        return isSuperuser
+                || grants.contains(new Grant(keyspace, permission))
+                || grants.contains(new Grant(null, permission));
     }
 
     public Role withGrants(List<Grant> newGrants) {

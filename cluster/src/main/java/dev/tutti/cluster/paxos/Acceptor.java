@@ -30,8 +30,8 @@ public final class Acceptor {
     private static final double RECOVERY_DELAY_INTERVALS = 1.1 * PaxosProtocol.PHASE_TIMEOUT_INTERVALS;
 
     private static final double RECOVERY_RETRY_INTERVALS = 0.5;
-    /** How long absent acceptors get to return before the weaker evidence of a voucher is accepted. */
-    private static final double VOUCH_DELAY_INTERVALS = 60;
+    /** How long absent acceptors get to return before the weaker evidence of an attester is accepted. */
+    private static final double ATTESTATION_DELAY_INTERVALS = 60;
     /** How long an accepted entry may stay undecided before this node takes over from its proposer. */
     private static final double ORPHAN_DELAY_INTERVALS = 4;
 
@@ -101,14 +101,14 @@ public final class Acceptor {
         return metadata.getAcceptorIds().contains(context.localNodeId()) && fence.isFenced(metadata.getEpoch() + 1);
     }
 
-    /** See {@link dev.tutti.cluster.marker.MarkerVoter#confirmVotes}. */
+    /** See {@link dev.tutti.cluster.marker.DiskMarkerVoter#confirmVotes}. */
     public void confirmVotes(BooleanSupplier isProofValid) {
         if (!hasLostVote) {
             fence.setMarkerProof(store.getInheritedCompleteEpoch(), isProofValid);
         }
     }
 
-    /** See {@link dev.tutti.cluster.marker.MarkerVoter#revokeVotes}. */
+    /** See {@link dev.tutti.cluster.marker.DiskMarkerVoter#revokeVotes}. */
     public void revokeVotes() {
         fence.setMarkerProof(VoteStore.NO_EPOCH, () -> false);
         maybeStartRecovery();
@@ -342,15 +342,15 @@ public final class Acceptor {
         if (AcceptorFence.coversEveryMajority(acceptorCount, lostCount, responses)) {
             return true;
         }
-        boolean isVouchedFor = trustsTimedDiskProofs
+        boolean isAttested = trustsTimedDiskProofs
                 && hasRefusedBallot
                 && !store.isDamaged()
-                && context.getNowNanos() - startNanos >= context.toNanos(VOUCH_DELAY_INTERVALS)
+                && context.getNowNanos() - startNanos >= context.toNanos(ATTESTATION_DELAY_INTERVALS)
                 && base.getAcceptorIds().stream().filter(isAlive::test).count() <= responses.size() + 1
-                && AcceptorFence.canBeVouchedFor(acceptorCount, responses);
-        if (isVouchedFor) {
+                && AcceptorFence.canBeAttested(acceptorCount, responses);
+        if (isAttested) {
             LOGGER.warn("voting on epoch {} without confirmation by the acceptors that are down", base.getEpoch() + 1);
         }
-        return isVouchedFor;
+        return isAttested;
     }
 }

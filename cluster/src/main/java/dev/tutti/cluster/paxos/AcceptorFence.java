@@ -45,8 +45,8 @@ final class AcceptorFence {
         return (haveAllResponded && lostCount <= acceptorCount / 2) || countUnfenced(peerResponses) > acceptorCount / 2;
     }
 
-    /** Returns whether a peer that has its votes can vouch for this acceptor, and a majority would then be up. */
-    static boolean canBeVouchedFor(int acceptorCount, List<VoteResponse> peerResponses) {
+    /** Returns whether a peer that has its votes can attest to this acceptor, and a majority would then be up. */
+    static boolean canBeAttested(int acceptorCount, List<VoteResponse> peerResponses) {
         return countUnfenced(peerResponses) > 0 && peerResponses.size() >= acceptorCount / 2;
     }
 
@@ -87,7 +87,7 @@ final class AcceptorFence {
         publishCompleteEpoch();
     }
 
-    /** The next process has its witnesses check the marker again. */
+    /** The next process has its observers check the marker again. */
     private void publishCompleteEpoch() {
         completeEpochListener.accept(Math.min(firstCompleteEpoch, firstMarkedEpoch));
     }

@@ -71,7 +71,7 @@ public final class AcceptorMaintenance {
                     ClusterMetadata recovered =
                             MetadataEditor.recover(base, epoch, liveness.getDownNodeIds(), context.localNodeId());
                     LOGGER.warn("forcing epoch {} with acceptors {}", epoch, recovered.getAcceptorIds());
-                    context.log().installSnapshot(Cbor.encode(recovered.getSnapshot()));
+                    context.log().installCheckpoint(Cbor.encode(recovered.getCheckpoint()));
                     return context.log().waitUntilPublished().thenCompose(_ -> broadcaster.broadcast(epoch));
                 })
                 .thenApply(_ -> context.getMetadata());

@@ -70,7 +70,7 @@ public final class EpochEvidence {
         return Optional.of(
                 entry == null
                         ? seedSnapshot
-                        : Cbor.encode(MetadataEditor.apply(metadata, entry).getSnapshot()));
+                        : Cbor.encode(MetadataEditor.apply(metadata, entry).getCheckpoint()));
     }
 
     /** Returns the latest epoch that an earlier process has published since the machine's boot, or 0. */

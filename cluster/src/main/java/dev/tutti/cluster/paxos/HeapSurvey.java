@@ -12,7 +12,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
-/** Finds the smallest heap among the members. A silent one counts with its last answer, if any. Confined to the control loop. */
+/**
+ * Finds the smallest heap among the members. An unresponsive one counts with its last answer, if any. Confined to the
+ * control loop.
+ */
 final class HeapSurvey {
     private static final double TIMEOUT_INTERVALS = 1;
 

@@ -7,7 +7,7 @@ import dev.tutti.cluster.change.IntentChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.Gossiper;
-import dev.tutti.cluster.log.AdoptionWaiter;
+import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
@@ -28,15 +28,15 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Decides a change that voids writes in two epochs: its {@link ChangeIntent}, and once the members have that, the change
- * with the intent's end. Acceptors end an intent whose owner has failed. That proposal either completes the owner's
- * accepted entry or takes its epoch, so the change cannot take effect afterwards. Confined to the control loop.
+ * Decides a change that invalidates writes in two epochs: its {@link ChangeIntent}, and once the members have that, the
+ * change with the intent's end. Acceptors end an intent whose owner has failed. That proposal either completes the
+ * owner's accepted entry or takes its epoch, so the change cannot take effect afterwards. Confined to the control loop.
  */
 public final class IntentCoordinator {
     private static final double OWNER_CHECK_INTERVALS = 0.25;
     private static final double OWNER_TIMEOUT_INTERVALS = 2;
 
-    /** Exceeds the time in which the acceptors end the intent of a silent owner. */
+    /** Exceeds the time in which the acceptors end the intent of an unresponsive owner. */
     private static final double MAX_WAIT_INTERVALS = 3;
 
     /** Below the shortest default timeout of a driver, 2 s, after which the client may go on to write. */
@@ -62,7 +62,7 @@ public final class IntentCoordinator {
     private final MemberContext context;
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
-    private final AdoptionWaiter adoptions;
+    private final EpochApplicationWaiter epochApplications;
     private final LateWriteDetector lateWrites;
     private final Gossiper gossiper;
     private final MetadataLease lease;
@@ -74,14 +74,14 @@ public final class IntentCoordinator {
             MemberContext context,
             Proposer proposer,
             EpochBroadcaster broadcaster,
-            AdoptionWaiter adoptions,
+            EpochApplicationWaiter epochApplications,
             LateWriteDetector lateWrites,
             Gossiper gossiper,
             MetadataLease lease) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
-        this.adoptions = adoptions;
+        this.epochApplications = epochApplications;
         this.lateWrites = lateWrites;
         this.gossiper = gossiper;
         this.lease = lease;
@@ -179,7 +179,7 @@ public final class IntentCoordinator {
         return lateWrites
                 .mayHaveLateWrites(
                         new ChangeIntent(0, context.localNodeId(), begin.paths(), planned.getEpoch()),
-                        adoptions.listMembers(_ -> true).stream()
+                        epochApplications.listMembers(_ -> true).stream()
                                 .map(NodeInfo::id)
                                 .toList(),
                         sendNanos - context.toNanos(MAX_DELAY_INTERVALS))
@@ -203,16 +203,16 @@ public final class IntentCoordinator {
     private CompletableFuture<Optional<String>> checkMembers(
             ChangeIntent intent, boolean requiresAllMembers, long sendNanos, BooleanSupplier duplicateCheck) {
         CompletableFuture<List<String>> inquiry = requiresAllMembers
-                ? adoptions.findSilentMembers(
+                ? epochApplications.findUnresponsiveMembers(
                         intent.epoch(), context.getNowNanos() + context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS))
                 : broadcaster.waitForMembers(intent.epoch()).thenApply(_ -> List.of());
-        return inquiry.thenCompose(silentAddresses -> {
-            if (!silentAddresses.isEmpty()) {
+        return inquiry.thenCompose(unresponsiveAddresses -> {
+            if (!unresponsiveAddresses.isEmpty()) {
                 return CompletableFuture.completedFuture(
-                        Optional.of("the requests to " + silentAddresses + " failed or timed out"));
+                        Optional.of("the requests to " + unresponsiveAddresses + " failed or timed out"));
             }
-            List<Integer> nodeIds = adoptions
-                    .listMembers(nodeId -> requiresAllMembers || broadcaster.hasAdopted(nodeId, intent.epoch()))
+            List<Integer> nodeIds = epochApplications
+                    .listMembers(nodeId -> requiresAllMembers || broadcaster.hasAppliedEpoch(nodeId, intent.epoch()))
                     .stream()
                     .map(NodeInfo::id)
                     .toList();

@@ -22,9 +22,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Detects whether a delayed change would void writes that began after a deadline, but before the members had its intent.
- * A table also counts as written when this process first sees it, since a restore or an earlier process may have filled
- * it; no restore fills a truncated one. Confined to the control loop, but for {@link #recordWrite}.
+ * Detects whether a delayed change would invalidate writes that began after a deadline, but before the members had its
+ * intent. A table also counts as written when this process first sees it, since a restore or an earlier process may
+ * have filled it; no restore fills a truncated one. Confined to the control loop, but for {@link #recordWrite}.
  */
 public final class LateWriteDetector {
     /** Write times are rounded up by this much, so that the shards seldom store to shared memory. */
@@ -32,7 +32,7 @@ public final class LateWriteDetector {
 
     record IdleTimeRequest(UUID clusterId, ChangeIntent intent) implements MemberContext.Request {}
 
-    /** @param idleNanos the age of the last write that the intent would void and did not delay */
+    /** @param idleNanos the age of the last write that the intent would invalidate and did not delay */
     record IdleTimeResponse(long idleNanos) {}
 
     private static final RpcMethod<IdleTimeRequest, IdleTimeResponse> GET_IDLE_TIME =
@@ -123,8 +123,9 @@ public final class LateWriteDetector {
     }
 
     /**
-     * Completes with whether one of nodeIds, which all delay or refuse the writes that intent would void, fails to confirm
-     * that it has coordinated none since deadlineNanos. Asks nobody before that deadline. Throws if one of them is no longer a member.
+     * Completes with whether one of nodeIds, which all delay or refuse the writes that intent would invalidate, fails
+     * to confirm that it has coordinated none since deadlineNanos. Asks nobody before that deadline. Throws if one of
+     * them is no longer a member.
      */
     CompletableFuture<Boolean> mayHaveLateWrites(ChangeIntent intent, List<Integer> nodeIds, long deadlineNanos) {
         if (context.getNowNanos() - deadlineNanos < 0) {

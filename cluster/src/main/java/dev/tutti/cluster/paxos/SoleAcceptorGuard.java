@@ -102,15 +102,15 @@ public final class SoleAcceptorGuard {
             return Optional.of("the marker has epoch=" + evidence.getMarkedEpoch());
         }
         // The metadata keeps no former addresses, so only the count shows that some seed has never been a member.
-        int admittedCount = metadata.getSnapshot().topology().nextNodeId() - 1;
+        int admittedCount = metadata.getCheckpoint().topology().nextNodeId() - 1;
         List<String> unknownSeeds =
                 listUnanswered(seeds.stream().filter(seed -> metadata.getNodeByAddress(seed) == null));
         if (evidence.isRebootUnconfirmed() && seeds.size() > admittedCount && !unknownSeeds.isEmpty()) {
             return Optional.of("the seeds " + unknownSeeds + " are not members in it and have not answered");
         }
-        List<String> silentPeers = listUnanswered(streamPeerAddresses());
-        return isVoteDamaged && !silentPeers.isEmpty()
-                ? Optional.of("the vote file is damaged and the members " + silentPeers + " have not answered")
+        List<String> unresponsivePeers = listUnanswered(streamPeerAddresses());
+        return isVoteDamaged && !unresponsivePeers.isEmpty()
+                ? Optional.of("the vote file is damaged and the members " + unresponsivePeers + " have not answered")
                 : Optional.empty();
     }
 

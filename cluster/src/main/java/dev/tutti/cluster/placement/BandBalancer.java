@@ -13,7 +13,7 @@ import java.util.function.Predicate;
  * below slotLimit. Occupants stay unless the rack rule or the balance requires a move. Lower slots never change.
  *
  * <p>Where it can, a range gets only one new replica. The two that stay then form both quorums of the move, so no
- * request waits for a node that has just started and is busy with its fills.
+ * request waits for a node that has just started and is busy with its bootstraps.
  */
 final class BandBalancer {
     /** Fewer chunks mean fewer peers and tokens; more spread a dead node's load and its rebuild over more peers. */

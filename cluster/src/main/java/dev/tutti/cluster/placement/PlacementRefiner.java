@@ -114,7 +114,10 @@ final class PlacementRefiner {
                 && !worsensMoves(first, firstNode, second, secondNode);
     }
 
-    /** Moves must not grow in number, nor gather in one range, whose quorums would then depend on filling replicas. */
+    /**
+     * Moves must not grow in number, nor gather in one range, whose quorums would then depend on bootstrapping
+     * replicas.
+     */
     private boolean worsensMoves(Position first, int firstNode, Position second, int secondNode) {
         int firstGain = countNew(first.range(), secondNode) - countNew(first.range(), firstNode);
         int secondGain = countNew(second.range(), firstNode) - countNew(second.range(), secondNode);

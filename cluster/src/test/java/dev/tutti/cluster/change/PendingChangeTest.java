@@ -27,13 +27,13 @@ class PendingChangeTest {
     @Test
     void keepsADropInTheStoredMetadataUntilItsEpochIsConfirmed() {
         ClusterMetadata dropped =
-                MetadataLog.decode(Cbor.encode(apply(base, DROP_TABLE).getSnapshot()));
+                MetadataLog.decode(Cbor.encode(apply(base, DROP_TABLE).getCheckpoint()));
 
         assertThat(findPendingChanges(dropped, createTable("music", "likes"))).hasSize(1);
         assertThat(findPendingChanges(dropped, createTable("music", "plays"))).isEmpty();
-        assertThatThrownBy(() -> apply(dropped, new ConfirmAdoption(base.getEpoch())))
+        assertThatThrownBy(() -> apply(dropped, new ConfirmEpochApplied(base.getEpoch())))
                 .isInstanceOf(ChangeFailedException.class);
-        ClusterMetadata confirmed = apply(dropped, new ConfirmAdoption(dropped.getEpoch()));
+        ClusterMetadata confirmed = apply(dropped, new ConfirmEpochApplied(dropped.getEpoch()));
         assertThat(findPendingChanges(confirmed, DROP_TABLE)).isEmpty();
         assertThat(confirmed.getSchemaVersion()).isEqualTo(dropped.getSchemaVersion());
     }
@@ -58,7 +58,7 @@ class PendingChangeTest {
                                 Stream.of(createTable("music", name), new SchemaChange.DropTable("music", name)))
                         .toArray(MetadataChange[]::new));
 
-        assertThat(dropped.getSnapshot().schema().pendingChanges()).hasSize(1_024);
+        assertThat(dropped.getCheckpoint().schema().pendingChanges()).hasSize(1_024);
         assertThat(findPendingChanges(dropped, createTable("music", "t0"))).isNotEmpty();
     }
 
@@ -69,7 +69,7 @@ class PendingChangeTest {
         assertThatThrownBy(() -> MetadataEditor.apply(truncated, TRUNCATION, TimeUnit.MINUTES.toMicros(9)))
                 .hasMessageContaining("same client timestamp 7");
         assertThat(MetadataEditor.apply(truncated, TRUNCATION, TimeUnit.MINUTES.toMicros(10))
-                        .getSnapshot()
+                        .getCheckpoint()
                         .schema()
                         .recentTruncations())
                 .hasSize(1);

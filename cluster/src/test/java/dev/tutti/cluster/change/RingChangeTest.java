@@ -8,14 +8,14 @@ import static dev.tutti.cluster.TestMetadata.createCluster;
 import static dev.tutti.cluster.TestMetadata.createKeyspace;
 import static dev.tutti.cluster.TestMetadata.createReplication;
 import static dev.tutti.cluster.TestMetadata.join;
-import static dev.tutti.cluster.TestMetadata.reportAllFills;
+import static dev.tutti.cluster.TestMetadata.reportAllBootstraps;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tutti.cluster.TestMetadata;
+import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.FillTask;
-import dev.tutti.cluster.metadata.MetadataSnapshot;
+import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -35,11 +35,11 @@ class RingChangeTest {
     @Test
     void buildsTheSameEpochFromARingThatAnotherNodePlanned() {
         var entry = new LogEntry(0, stable.getEpoch() + 1, 0, List.of(), List.of(new RingChange.Decommission(1)));
-        MetadataSnapshot planned = MetadataEditor.apply(stable, entry).getSnapshot();
+        MetadataCheckpoint planned = MetadataEditor.apply(stable, entry).getCheckpoint();
 
-        MetadataSnapshot replayed = MetadataEditor.apply(
+        MetadataCheckpoint replayed = MetadataEditor.apply(
                         stable, entry, planned.topology().targetRing())
-                .getSnapshot();
+                .getCheckpoint();
 
         assertThat(replayed.topology().targetRing()).isSameAs(planned.topology().targetRing());
         assertThat(Cbor.encode(replayed)).isEqualTo(Cbor.encode(planned));
@@ -78,7 +78,7 @@ class RingChangeTest {
 
     @Test
     void cutsOverRangeByRangeAsJoinerReports() {
-        FillTask task = joining.getFillTasks(JOINER_ID).getFirst();
+        BootstrapTask task = joining.getBootstrapTasks(JOINER_ID).getFirst();
         assertThat(task.sources())
                 .isEqualTo(stable.getReplicaSet(1, task.range()).current());
         assertThat(task.departingSources()).hasSize(1);
@@ -87,8 +87,8 @@ class RingChangeTest {
 
         ClusterMetadata partial = apply(
                 joining,
-                new RingChange.ReportFilled(
-                        JOINER_ID, List.of(new RingChange.FilledRange(1, task.range(), task.version()))));
+                new RingChange.ReportBootstrapped(
+                        JOINER_ID, List.of(new RingChange.BootstrappedRange(1, task.range(), task.version()))));
 
         ReplicaSet replicas = partial.getReplicaSet(1, task.range());
         assertThat(replicas.current()).isEqualTo(replicas.target()).contains(JOINER_ID);
@@ -99,13 +99,13 @@ class RingChangeTest {
     }
 
     @Test
-    void ignoresFillOfReplacedDisk() {
+    void ignoresBootstrapOfReplacedDisk() {
         var replacement = new RingChange.Candidate("node7", "rack0", 4, 99);
 
         ClusterMetadata metadata =
-                apply(joining, new RingChange.Replace(JOINER_ID, replacement), reportAllFills(joining, JOINER_ID));
+                apply(joining, new RingChange.Replace(JOINER_ID, replacement), reportAllBootstraps(joining, JOINER_ID));
 
-        assertThat(metadata.getFillTasks(JOINER_ID)).hasSameSizeAs(joining.getFillTasks(JOINER_ID));
+        assertThat(metadata.getBootstrapTasks(JOINER_ID)).hasSameSizeAs(joining.getBootstrapTasks(JOINER_ID));
         assertThat(metadata.getEndpoint(JOINER_ID, 7).shard()).isEqualTo(3);
     }
 
@@ -127,10 +127,12 @@ class RingChangeTest {
                 join(apply(createCluster(256, 2, 2, 2), createKeyspace("music", 3)), createCandidate(JOINER_ID, 0));
         ClusterMetadata metadata = moving;
 
-        for (RingChange.FilledRange fill : reportAllFills(moving, JOINER_ID).ranges()) {
-            metadata = apply(metadata, new RingChange.ReportFilled(JOINER_ID, List.of(fill)));
-            assertThat(metadata.getReplicaSet(fill.keyspaceId(), fill.range()).version())
-                    .isGreaterThan(fill.version())
+        for (RingChange.BootstrappedRange bootstrap :
+                reportAllBootstraps(moving, JOINER_ID).ranges()) {
+            metadata = apply(metadata, new RingChange.ReportBootstrapped(JOINER_ID, List.of(bootstrap)));
+            assertThat(metadata.getReplicaSet(bootstrap.keyspaceId(), bootstrap.range())
+                            .version())
+                    .isGreaterThan(bootstrap.version())
                     .isLessThanOrEqualTo(metadata.getEpoch());
         }
 
@@ -143,19 +145,22 @@ class RingChangeTest {
     void needsFewBytesPerRangeWhileEveryOtherRangeHasMoved() {
         ClusterMetadata moving =
                 join(apply(createCluster(4096, 1, 1, 1), createKeyspace("music", 3)), createCandidate(4, 0));
-        List<RingChange.FilledRange> fills = reportAllFills(moving, 4).ranges();
-        var evenFills = fills.stream().filter(fill -> fill.range() % 2 == 0).toList();
+        List<RingChange.BootstrappedRange> bootstraps =
+                reportAllBootstraps(moving, 4).ranges();
+        var evenBootstraps = bootstraps.stream()
+                .filter(bootstrap -> bootstrap.range() % 2 == 0)
+                .toList();
 
-        ClusterMetadata interleaved = apply(moving, new RingChange.ReportFilled(4, evenFills));
+        ClusterMetadata interleaved = apply(moving, new RingChange.ReportBootstrapped(4, evenBootstraps));
 
-        assertThat(Cbor.encode(interleaved.getKeyspace("music")).length).isLessThan(8 * fills.size());
+        assertThat(Cbor.encode(interleaved.getKeyspace("music")).length).isLessThan(8 * bootstraps.size());
     }
 
     @Test
     void repeatedCancellationHasNoEffectAfterReplacement() {
-        FillTask task = joining.getFillTasks(JOINER_ID).getFirst();
-        var fill = new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version());
-        ClusterMetadata moved = apply(joining, new RingChange.ReportFilled(JOINER_ID, List.of(fill)));
+        BootstrapTask task = joining.getBootstrapTasks(JOINER_ID).getFirst();
+        var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
+        ClusterMetadata moved = apply(joining, new RingChange.ReportBootstrapped(JOINER_ID, List.of(bootstrap)));
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(JOINER_ID));
         NodeInfo joiner = cancelled.requireNode(JOINER_ID);
         var candidate = new RingChange.Candidate(joiner.address(), joiner.rack(), 8, 100);
@@ -171,12 +176,12 @@ class RingChangeTest {
         ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
         int successorId = leaving.getNodes().stream()
                 .map(NodeInfo::id)
-                .filter(nodeId -> !leaving.getFillTasks(nodeId).isEmpty())
+                .filter(nodeId -> !leaving.getBootstrapTasks(nodeId).isEmpty())
                 .findFirst()
                 .orElseThrow();
-        FillTask task = leaving.getFillTasks(successorId).getFirst();
-        var fill = new RingChange.FilledRange(task.keyspaceId(), task.range(), task.version());
-        ClusterMetadata moved = apply(leaving, new RingChange.ReportFilled(successorId, List.of(fill)));
+        BootstrapTask task = leaving.getBootstrapTasks(successorId).getFirst();
+        var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
+        ClusterMetadata moved = apply(leaving, new RingChange.ReportBootstrapped(successorId, List.of(bootstrap)));
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(1));
 
         ClusterMetadata repeated = apply(cancelled, new RingChange.CancelMove(1));
@@ -190,26 +195,26 @@ class RingChangeTest {
     }
 
     @Test
-    void laterDecommissionKeepsFillsOfStayingNodes() {
+    void laterDecommissionKeepsBootstrapsOfStayingNodes() {
         ClusterMetadata metadata = apply(createCluster(256, 4, 4, 4), createKeyspace("music", 3));
-        var startedFills = new HashSet<List<Integer>>();
+        var startedBootstraps = new HashSet<List<Integer>>();
         for (int leavingId = 7; leavingId <= 12; leavingId++) {
             metadata = apply(metadata, new RingChange.Decommission(leavingId));
             for (int nodeId = 1; nodeId <= 6; nodeId++) {
-                for (FillTask task : metadata.getFillTasks(nodeId)) {
-                    startedFills.add(List.of(nodeId, task.range()));
+                for (BootstrapTask task : metadata.getBootstrapTasks(nodeId)) {
+                    startedBootstraps.add(List.of(nodeId, task.range()));
                 }
             }
         }
 
-        assertThat(startedFills).hasSize(256 * 3 / 2);
+        assertThat(startedBootstraps).hasSize(256 * 3 / 2);
     }
 
     @Test
     void removedNodeIsNoSourceAndItsIdIsNeverReused() {
         ClusterMetadata removing = applyWithDownNodes(stable, List.of(6), new RingChange.RemoveNode(6));
 
-        assertThat(removing.getFillTasks(3)).isNotEmpty().allSatisfy(task -> {
+        assertThat(removing.getBootstrapTasks(3)).isNotEmpty().allSatisfy(task -> {
             assertThat(task.sources()).hasSize(2).doesNotContain(6);
             assertThat(task.departingSources()).isEmpty();
         });
@@ -219,23 +224,23 @@ class RingChangeTest {
     }
 
     @Test
-    void retainedReplicasFillWhenFactorShrinks() {
+    void retainedReplicasBootstrapWhenFactorShrinks() {
         ClusterMetadata shrinking = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(1)));
 
         assertThat(shrinking.countRanges(ReplicaSet::isMoving)).isEqualTo(16);
-        assertThat(shrinking.getFillTasks(1)).isNotEmpty().allMatch(FillTask::isRetained);
+        assertThat(shrinking.getBootstrapTasks(1)).isNotEmpty().allMatch(BootstrapTask::isRetained);
         assertThat(completeMoves(shrinking).getReplicaSet(1, 0).members()).hasSize(1);
     }
 
     @Test
     void cutsOverOnlyAfterEveryPendingReplicaReports() {
         ClusterMetadata growing = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(5)));
-        int[] pendingIds = growing.getReplicaSet(1, 0).unfilled();
+        int[] pendingIds = growing.getReplicaSet(1, 0).pendingBootstrap();
 
-        ClusterMetadata partial = apply(growing, reportAllFills(growing, pendingIds[0]));
+        ClusterMetadata partial = apply(growing, reportAllBootstraps(growing, pendingIds[0]));
 
         assertThat(partial.getReplicaSet(1, 0).current()).hasSize(3);
-        assertThat(apply(partial, reportAllFills(growing, pendingIds[1]))
+        assertThat(apply(partial, reportAllBootstraps(growing, pendingIds[1]))
                         .getReplicaSet(1, 0)
                         .current())
                 .hasSize(5);

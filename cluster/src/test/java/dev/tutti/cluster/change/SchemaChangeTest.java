@@ -63,15 +63,16 @@ class SchemaChangeTest {
     }
 
     @Test
-    void createsRoleWithAllOfItsRightsOrNotAtAll() {
+    void createsRoleWithAllOfItsPermissionsOrNotAtAll() {
         var creation = new RoleChange.CreateRole("service", null, false);
-        var grants = List.of(new Role.Grant("music", Role.Right.READ));
-        MetadataChange decoded =
-                Cbor.decode(Cbor.encode(new RoleChange.CreateRoleWithRights(creation, grants)), MetadataChange.class);
+        var grants = List.of(new Role.Grant("music", Role.Permission.READ));
+        MetadataChange decoded = Cbor.decode(
+                Cbor.encode(new RoleChange.CreateRoleWithPermissions(creation, grants)), MetadataChange.class);
 
         assertThat(apply(base, decoded).getRole("service").grants()).isEqualTo(grants);
         assertRejected(
-                new RoleChange.CreateRoleWithRights(creation, List.of(new Role.Grant("films", Role.Right.READ))),
+                new RoleChange.CreateRoleWithPermissions(
+                        creation, List.of(new Role.Grant("films", Role.Permission.READ))),
                 Reason.NOT_FOUND);
     }
 
@@ -131,17 +132,22 @@ class SchemaChangeTest {
         ClusterMetadata granted = apply(
                 base,
                 new RoleChange.CreateRole("app", "hash", false),
-                new RoleChange.GrantRights(
+                new RoleChange.GrantPermissions(
                         "app",
-                        List.of(new Role.Grant("music", Role.Right.WRITE), new Role.Grant(null, Role.Right.READ))));
-        assertThat(granted.getRole("app").hasRight("music", Role.Right.WRITE)).isTrue();
+                        List.of(
+                                new Role.Grant("music", Role.Permission.WRITE),
+                                new Role.Grant(null, Role.Permission.READ))));
+        assertThat(granted.getRole("app").hasPermission("music", Role.Permission.WRITE))
+                .isTrue();
 
         ClusterMetadata recreated = apply(granted, new SchemaChange.DropKeyspace("music"), createKeyspace("music", 3));
 
         assertThat(recreated.getKeyspace("music").id()).isEqualTo(2);
         assertThat(recreated.getTables()).isEmpty();
-        assertThat(recreated.getRole("app").hasRight("music", Role.Right.WRITE)).isFalse();
-        assertThat(recreated.getRole("app").hasRight("music", Role.Right.READ)).isTrue();
+        assertThat(recreated.getRole("app").hasPermission("music", Role.Permission.WRITE))
+                .isFalse();
+        assertThat(recreated.getRole("app").hasPermission("music", Role.Permission.READ))
+                .isTrue();
     }
 
     @Test

@@ -50,14 +50,14 @@ class ClusterClockTest implements Clock {
         clock.resumeFrom(0, Long.MAX_VALUE);
 
         assertThat(clock.getMicros()).isEqualTo(ClusterClock.UNKNOWN);
-        assertThat(clock.getStampBound(0)).isEqualTo(Long.MAX_VALUE);
+        assertThat(clock.getHlcTimeBound(0)).isEqualTo(Long.MAX_VALUE);
     }
 
     @Test
     void prefersPeerEstimateToWallClockAtStart() {
         wallErrorMicros = YEAR;
         recordPeerErrors(YEAR, YEAR);
-        clock.adoptPeerEstimate(START);
+        clock.acceptPeerEstimate(START);
         clock.resumeFrom(0, Long.MAX_VALUE);
 
         assertThat(clock.getMicros()).isEqualTo(START);
@@ -98,23 +98,23 @@ class ClusterClockTest implements Clock {
     }
 
     @Test
-    void boundsStampsOfStartByLastSealWhenItResumesLate() {
-        long lastSeal = START - 600 * SECOND;
+    void boundsHlcTimesOfStartByLastClosedTimestampWhenItResumesLate() {
+        long lastClosedTimestamp = START - 600 * SECOND;
         elapsedMicros += 60 * SECOND;
         recordPeerErrors(0);
-        clock.resumeFrom(lastSeal, 0);
+        clock.resumeFrom(lastClosedTimestamp, 0);
 
-        assertThat(clock.getStampBound(0)).isEqualTo(lastSeal + SECOND);
+        assertThat(clock.getHlcTimeBound(0)).isEqualTo(lastClosedTimestamp + SECOND);
 
-        long peerLastSeal = lastSeal + 30 * SECOND;
-        clock.adoptPeerEstimate(peerLastSeal);
+        long peerLastClosedTimestamp = lastClosedTimestamp + 30 * SECOND;
+        clock.acceptPeerEstimate(peerLastClosedTimestamp);
         tickFor(10 * SECOND, true);
 
-        assertThat(clock.getStampBound(0)).isEqualTo(peerLastSeal + SECOND);
+        assertThat(clock.getHlcTimeBound(0)).isEqualTo(peerLastClosedTimestamp + SECOND);
     }
 
     @Test
-    void addsLagOnlyToStampsSinceJump() {
+    void addsLagOnlyToHlcTimesSinceJump() {
         startAndJump(YEAR, YEAR, YEAR);
 
         tickFor(60 * SECOND, true);
@@ -124,14 +124,14 @@ class ClusterClockTest implements Clock {
     }
 
     @Test
-    void keepsStampBoundOfPastMomentWhileSlowingDown() {
+    void keepsHlcTimeBoundOfPastMomentWhileSlowingDown() {
         startAndJump(-YEAR, -YEAR, -YEAR);
         elapsedMicros += 60 * SECOND;
         long momentNanos = getMonotonicNanos();
 
         tickFor(60 * SECOND, true);
 
-        assertThat(clock.getStampBound(momentNanos)).isGreaterThanOrEqualTo(START + 60 * SECOND);
+        assertThat(clock.getHlcTimeBound(momentNanos)).isGreaterThanOrEqualTo(START + 60 * SECOND);
     }
 
     @ParameterizedTest

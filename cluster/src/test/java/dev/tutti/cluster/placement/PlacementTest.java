@@ -73,7 +73,7 @@ class PlacementTest {
         }
         ClusterMetadata grown = completeMoves(growing);
         assertBalanced("grown", grown, tolerance);
-        assertThat(countMovedCopies(growing))
+        assertThat(countMovedReplicas(growing))
                 .isLessThanOrEqualTo(1.1 * 3 * RANGE_COUNT * addedCount / (nodeCount + addedCount));
 
         ClusterMetadata shrinking = apply(
@@ -85,10 +85,10 @@ class PlacementTest {
         int departingCount = IntStream.rangeClosed(1, addedCount)
                 .map(nodeId -> grown.countRanges(replicas -> replicas.isCurrent(nodeId)))
                 .sum();
-        assertThat(countMovedCopies(shrinking)).isLessThanOrEqualTo(1.1 * departingCount);
+        assertThat(countMovedReplicas(shrinking)).isLessThanOrEqualTo(1.1 * departingCount);
         System.out.printf(
                 "moved %.0f in, %.0f out of %d%n",
-                countMovedCopies(growing), countMovedCopies(shrinking), departingCount);
+                countMovedReplicas(growing), countMovedReplicas(shrinking), departingCount);
     }
 
     @ParameterizedTest
@@ -133,7 +133,7 @@ class PlacementTest {
     void movesNothingWhenKeyspacesWithOtherFactorsAppear() {
         ClusterMetadata metadata = apply(createCluster(RANGE_COUNT, 4, 3, 2, 2), createKeyspace("music", 3));
 
-        assertThat(countMovedCopies(apply(metadata, createKeyspace("one", 1), createKeyspace("seven", 7))))
+        assertThat(countMovedReplicas(apply(metadata, createKeyspace("one", 1), createKeyspace("seven", 7))))
                 .isZero();
     }
 
@@ -268,9 +268,9 @@ class PlacementTest {
                 .summaryStatistics();
     }
 
-    private static double countMovedCopies(ClusterMetadata metadata) {
+    private static double countMovedReplicas(ClusterMetadata metadata) {
         return metadata.getNodes().stream()
-                .mapToInt(node -> metadata.countRanges(replicas -> replicas.isUnfilled(node.id())))
+                .mapToInt(node -> metadata.countRanges(replicas -> replicas.needsBootstrap(node.id())))
                 .sum();
     }
 }

@@ -311,13 +311,13 @@ public final class AtomCursor {
     }
 
     /** Returns the coordinator's clock when the atom entered the system, in microseconds. */
-    public long stamp() {
+    public long hlcTime() {
         return Bytes.getLong(array, timesOffset + Long.BYTES);
     }
 
-    /** Overwrites the stamp of this atom and of its neighbours that share its times. */
-    void overwriteStamp(long stamp) {
-        Bytes.putLong(array, timesOffset + Long.BYTES, stamp);
+    /** Overwrites the HLC time of this atom and of its neighbours that share its times. */
+    void overwriteHlcTime(long hlcTime) {
+        Bytes.putLong(array, timesOffset + Long.BYTES, hlcTime);
     }
 
     public long expirySeconds() {
@@ -388,7 +388,7 @@ public final class AtomCursor {
 
     /**
      * Compares two atoms of one cell; the greater one wins. The order is timestamp; tombstone over expiring over plain;
-     * expiry; unsigned value bytes; stamp. It does not depend on the current time.
+     * expiry; unsigned value bytes; HLC time. It does not depend on the current time.
      */
     public int comparePrecedence(AtomCursor other) {
         int order = Long.compare(timestamp(), other.timestamp());
@@ -407,6 +407,6 @@ public final class AtomCursor {
                     other.valueOffset,
                     other.valueOffset + other.valueLength);
         }
-        return order != 0 ? order : Long.compare(stamp(), other.stamp());
+        return order != 0 ? order : Long.compare(hlcTime(), other.hlcTime());
     }
 }

@@ -8,7 +8,7 @@ package dev.tutti.core.data;
  * flags      1 byte    kind (2 bits), HAS_PATH, HAS_TIMES; in the first atom, IS_FRAGMENT
  * columnId   varint
  * timestamp  8 bytes   if HAS_TIMES; otherwise both times equal the previous atom's
- * stamp      8 bytes   if HAS_TIMES
+ * HLC time      8 bytes   if HAS_TIMES
  * expiry     varint    seconds since the Unix epoch, if EXPIRING
  * path       sized     if HAS_PATH: the element's key within a collection
  * value      sized     unless TOMBSTONE

@@ -3,17 +3,17 @@ package dev.tutti.core.data;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition of a listing. It may have no live row.
+ * One partition of a range scan. It may have no live row.
  *
  * @param result the partition's first rows, or null if they have to be read separately
  */
 public record ListedPartition(PartitionKey key, @Nullable ReadResult result) {
-    /** Returns about what the partition takes in a listing. */
+    /** Returns about what the partition takes in a range scan. */
     public int countBytes() {
         return Long.BYTES + key.bytes().length + (result == null ? 0 : result.rows().length);
     }
 
-    /** Returns what the partition counts toward a listing's row limit: its regular rows, and at least 1. */
+    /** Returns what the partition counts toward a range scan's row limit: its regular rows, and at least 1. */
     public int countRows() {
         int rowCount = 0;
         if (result != null) {

@@ -11,14 +11,14 @@ import dev.tutti.core.bytes.Bytes;
  */
 public record Mutation(PartitionKey key, byte[] rows) {
     /** The extremes of the times of a mutation's atoms, in microseconds. */
-    public record Times(long minTimestamp, long maxTimestamp, long minStamp, long maxStamp) {}
+    public record Times(long minTimestamp, long maxTimestamp, long minHlcTime, long maxHlcTime) {}
 
     /**
-     * Sets the stamp of every atom, in place, and returns the resulting times. All atoms must have had one stamp, or the
-     * rows lose canonical form.
+     * Sets the HLC time of every atom, in place, and returns the resulting times. All atoms must have had one HLC time,
+     * or the rows lose canonical form.
      */
-    public Times assignStamp(long stamp) {
-        return visitTimes(true, stamp);
+    public Times assignHlcTime(long hlcTime) {
+        return visitTimes(true, hlcTime);
     }
 
     /** @throws dev.tutti.core.bytes.MalformedDataException if rows cannot be parsed */
@@ -26,24 +26,24 @@ public record Mutation(PartitionKey key, byte[] rows) {
         return visitTimes(false, 0);
     }
 
-    private Times visitTimes(boolean assignsStamp, long newStamp) {
+    private Times visitTimes(boolean assignsHlcTime, long newHlcTime) {
         long minTimestamp = Long.MAX_VALUE;
         long maxTimestamp = Long.MIN_VALUE;
-        long minStamp = Long.MAX_VALUE;
-        long maxStamp = Long.MIN_VALUE;
+        long minHlcTime = Long.MAX_VALUE;
+        long maxHlcTime = Long.MIN_VALUE;
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
-                if (assignsStamp) {
-                    atom.overwriteStamp(newStamp);
+                if (assignsHlcTime) {
+                    atom.overwriteHlcTime(newHlcTime);
                 }
                 minTimestamp = Math.min(minTimestamp, atom.timestamp());
                 maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
-                minStamp = Math.min(minStamp, atom.stamp());
-                maxStamp = Math.max(maxStamp, atom.stamp());
+                minHlcTime = Math.min(minHlcTime, atom.hlcTime());
+                maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
             }
         }
-        return new Times(minTimestamp, maxTimestamp, minStamp, maxStamp);
+        return new Times(minTimestamp, maxTimestamp, minHlcTime, maxHlcTime);
     }
 
     public long computeHash() {

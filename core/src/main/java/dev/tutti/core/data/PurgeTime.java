@@ -14,12 +14,14 @@ public final class PurgeTime {
         return atom.kind() == AtomKind.EXPIRING && TimeUnit.SECONDS.toMicros(atom.expirySeconds()) <= timeMicros;
     }
 
-    /** Returns the least purge horizon that allows purging the atom: the latest of its stamp, timestamp and expiry. */
+    /**
+     * Returns the least purge horizon that allows purging the atom: the latest of its HLC time, timestamp and expiry.
+     */
     public static long compute(AtomCursor atom) {
         if (atom.kind() == AtomKind.PLAIN) {
             return NEVER;
         }
-        long time = Math.max(atom.stamp(), atom.timestamp());
+        long time = Math.max(atom.hlcTime(), atom.timestamp());
         return atom.isTombstone() ? time : Math.max(time, TimeUnit.SECONDS.toMicros(atom.expirySeconds()));
     }
 }

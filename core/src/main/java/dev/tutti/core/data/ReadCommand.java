@@ -1,5 +1,6 @@
 package dev.tutti.core.data;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -15,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * @param liveRowLimit the read stops after this many regular rows that have a live atom
  * @param nowSeconds the time that decides expiry, the same on every replica
  * @param hiddenColumnIds dropped columns, whose atoms are omitted
- * @param repairedStamp a range watermark known before the read began. Dead atoms with a stamp at or below it are
+ * @param repairedHlcTime a range watermark known before the read began. Dead atoms with an HLC time at or below it are
  *     omitted, since every replica has applied them. The coordinator sets it.
- * @param hashedStamp at least repairedStamp. Dead atoms above that and up to this are omitted too, and summed into
+ * @param hashedHlcTime at least repairedHlcTime. Dead atoms above that and up to this are omitted too, and summed into
  *     {@link ReadResult#omittedHash}.
  * @param unselectedColumnMask has the bit of each column, by its id modulo 64, whose large values are returned empty.
  *     Their atoms remain as far as they decide whether a row exists; see {@link ReadResult#rows}.
@@ -34,8 +35,8 @@ public record ReadCommand(
         int liveRowLimit,
         long nowSeconds,
         List<Integer> hiddenColumnIds,
-        long repairedStamp,
-        long hashedStamp,
+        @JsonProperty("repairedStamp") long repairedHlcTime,
+        @JsonProperty("hashedStamp") long hashedHlcTime,
         long unselectedColumnMask,
         int lastKeyColumnId,
         int reservedBytes,
@@ -95,19 +96,20 @@ public record ReadCommand(
 
     /** Returns whether the current atom, which nothing shadows, counts toward {@link ReadResult#omittedHash}. */
     public boolean hashesAtom(AtomCursor atom) {
-        return atom.stamp() > repairedStamp && atom.stamp() <= hashedStamp && !atom.isLive(nowSeconds);
+        return atom.hlcTime() > repairedHlcTime && atom.hlcTime() <= hashedHlcTime && !atom.isLive(nowSeconds);
     }
 
     public boolean hashesAtoms() {
-        return hashedStamp > repairedStamp;
+        return hashedHlcTime > repairedHlcTime;
     }
 
-    public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedStamp) {
-        return withVisibility(newHiddenColumnIds, newRepairedStamp, newRepairedStamp);
+    public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedHlcTime) {
+        return withVisibility(newHiddenColumnIds, newRepairedHlcTime, newRepairedHlcTime);
     }
 
     /** Returns this command with the fields that the coordinator sets. */
-    public ReadCommand withVisibility(List<Integer> newHiddenColumnIds, long newRepairedStamp, long newHashedStamp) {
+    public ReadCommand withVisibility(
+            List<Integer> newHiddenColumnIds, long newRepairedHlcTime, long newHashedHlcTime) {
         return new ReadCommand(
                 key,
                 slices,
@@ -115,8 +117,8 @@ public record ReadCommand(
                 liveRowLimit,
                 nowSeconds,
                 newHiddenColumnIds,
-                newRepairedStamp,
-                newHashedStamp,
+                newRepairedHlcTime,
+                newHashedHlcTime,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 reservedBytes,
@@ -131,8 +133,8 @@ public record ReadCommand(
                 liveRowLimit,
                 nowSeconds,
                 hiddenColumnIds,
-                repairedStamp,
-                hashedStamp,
+                repairedHlcTime,
+                hashedHlcTime,
                 newUnselectedColumnMask,
                 newLastKeyColumnId,
                 reservedBytes,
@@ -147,8 +149,8 @@ public record ReadCommand(
                 liveRowLimit,
                 newNowSeconds,
                 hiddenColumnIds,
-                repairedStamp,
-                hashedStamp,
+                repairedHlcTime,
+                hashedHlcTime,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 reservedBytes,
@@ -182,8 +184,8 @@ public record ReadCommand(
                 newLiveRowLimit,
                 nowSeconds,
                 hiddenColumnIds,
-                repairedStamp,
-                hashedStamp,
+                repairedHlcTime,
+                hashedHlcTime,
                 unselectedColumnMask,
                 lastKeyColumnId,
                 newReservedBytes,
@@ -261,8 +263,8 @@ public record ReadCommand(
         output.writeBoolean(isReversed)
                 .writeVarInt(liveRowLimit)
                 .writeLong(nowSeconds)
-                .writeLong(repairedStamp)
-                .writeLong(hashedStamp)
+                .writeLong(repairedHlcTime)
+                .writeLong(hashedHlcTime)
                 .writeLong(unselectedColumnMask)
                 .writeVarInt(reservedBytes)
                 .writeVarInt(workLimitBytes);

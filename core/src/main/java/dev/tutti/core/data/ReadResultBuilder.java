@@ -412,7 +412,7 @@ public final class ReadResultBuilder {
     }
 
     private boolean isOmitted(AtomCursor candidate) {
-        return !candidate.isLive(command.nowSeconds()) && candidate.stamp() <= command.hashedStamp();
+        return !candidate.isLive(command.nowSeconds()) && candidate.hlcTime() <= command.hashedHlcTime();
     }
 
     /** Returns whether the atom is neither shadowed nor of a dropped column. */

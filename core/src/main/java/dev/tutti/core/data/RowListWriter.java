@@ -107,7 +107,7 @@ public final class RowListWriter {
     /** Appends the current atom with the first valueLength bytes of its value. */
     public void copyAtom(AtomCursor atom, int valueLength) {
         if (writeHeader(
-                atom.kind(), atom.columnId(), atom.hasPath(), atom.timestamp(), atom.stamp(), atom.expirySeconds())) {
+                atom.kind(), atom.columnId(), atom.hasPath(), atom.timestamp(), atom.hlcTime(), atom.expirySeconds())) {
             if (atom.hasPath()) {
                 output.writeSizedBytes(atom.array(), atom.pathOffset(), atom.pathLength());
             }
@@ -124,7 +124,7 @@ public final class RowListWriter {
                 atom.columnId(),
                 atom.hasPath(),
                 atom.timestamp(),
-                atom.stamp(),
+                atom.hlcTime(),
                 Atoms.EARLIEST_EXPIRY)) {
             if (atom.hasPath()) {
                 output.writeSizedBytes(atom.array(), atom.pathOffset(), atom.pathLength());
@@ -146,7 +146,7 @@ public final class RowListWriter {
     }
 
     /**
-     * Appends a cell, or a row marker with an empty value. Its stamp is zero until {@link Mutation#assignStamp}.
+     * Appends a cell, or a row marker with an empty value. Its HLC time is zero until {@link Mutation#assignHlcTime}.
      *
      * @param expirySeconds seconds since the Unix epoch, or {@link Atoms#NO_EXPIRY}
      */
@@ -169,7 +169,7 @@ public final class RowListWriter {
 
     /**
      * Appends a tombstone, which deletes what it covers up to and including timestamp. Without a path it also covers
-     * all elements of the column. Its stamp is zero until {@link Mutation#assignStamp}.
+     * all elements of the column. Its HLC time is zero until {@link Mutation#assignHlcTime}.
      */
     public void writeTombstone(int columnId, byte @Nullable [] path, long timestamp) {
         if (writeHeader(AtomKind.TOMBSTONE, columnId, path != null, timestamp, 0, Atoms.NO_EXPIRY) && path != null) {
@@ -179,7 +179,7 @@ public final class RowListWriter {
 
     /** Returns false, having written nothing, if the atom is shadowed. */
     private boolean writeHeader(
-            AtomKind kind, int columnId, boolean hasPath, long timestamp, long stamp, long expirySeconds) {
+            AtomKind kind, int columnId, boolean hasPath, long timestamp, long hlcTime, long expirySeconds) {
         if (timestamp <= getDeletionTimestamp(columnId)) {
             return false;
         }
@@ -192,12 +192,12 @@ public final class RowListWriter {
         }
         boolean hasTimes = timesOffset < 0
                 || Bytes.getLong(output.array(), timesOffset) != timestamp
-                || Bytes.getLong(output.array(), timesOffset + Long.BYTES) != stamp;
+                || Bytes.getLong(output.array(), timesOffset + Long.BYTES) != hlcTime;
         output.writeByte(kind.ordinal() | (hasPath ? Atoms.HAS_PATH : 0) | (hasTimes ? Atoms.HAS_TIMES : 0));
         output.writeVarInt(columnId);
         if (hasTimes) {
             timesOffset = output.length();
-            output.writeLong(timestamp).writeLong(stamp);
+            output.writeLong(timestamp).writeLong(hlcTime);
         }
         if (kind == AtomKind.EXPIRING) {
             output.writeVarLong(expirySeconds);

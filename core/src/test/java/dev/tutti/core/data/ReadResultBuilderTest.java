@@ -100,7 +100,7 @@ class ReadResultBuilderTest {
     }
 
     @Example
-    void omitsOnlyDeadAtomsAtOrBelowTheRepairedStamp() {
+    void omitsOnlyDeadAtomsAtOrBelowTheRepairedHlcTime() {
         var repairedTombstone = new TestAtom(0, 2, TestAtom.NO_PATH, AtomKind.TOMBSTONE, 1, 0, 0, 10);
         var recentTombstone = new TestAtom(1, 2, TestAtom.NO_PATH, AtomKind.TOMBSTONE, 1, 0, 0, 11);
         var expiredCell = new TestAtom(2, 2, TestAtom.NO_PATH, AtomKind.EXPIRING, 1, 100, 0, 10);

@@ -43,7 +43,7 @@ class RowMergerTest {
                 atom.timestamp(),
                 atom.expirySeconds(),
                 atom.value(),
-                atom.stamp());
+                atom.hlcTime());
     }
 
     @Property

@@ -10,7 +10,7 @@ import net.jqwik.api.Combinators;
 
 /** An atom as plain values, drawn from small domains so that ties and shadowing are frequent. */
 record TestAtom(
-        int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
+        int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long hlcTime) {
     static final int NO_PATH = -1;
     static final int COLLECTION_COLUMN = 3;
 
@@ -20,7 +20,7 @@ record TestAtom(
                     .indexOf(atom.kind))
             .thenComparingLong(TestAtom::expirySeconds)
             .thenComparingInt(TestAtom::value)
-            .thenComparingLong(TestAtom::stamp);
+            .thenComparingLong(TestAtom::hlcTime);
 
     static Arbitrary<TestAtom> createArbitrary() {
         return Combinators.combine(
@@ -36,7 +36,14 @@ record TestAtom(
     }
 
     private static TestAtom createValid(
-            int row, int columnId, int path, AtomKind kind, long timestamp, long expirySeconds, int value, long stamp) {
+            int row,
+            int columnId,
+            int path,
+            AtomKind kind,
+            long timestamp,
+            long expirySeconds,
+            int value,
+            long hlcTime) {
         boolean isCollection = columnId == COLLECTION_COLUMN;
         boolean isTombstone = kind == AtomKind.TOMBSTONE
                 || columnId == Atoms.ROW_TOMBSTONE_COLUMN
@@ -50,7 +57,7 @@ record TestAtom(
                 timestamp,
                 validKind == AtomKind.EXPIRING ? expirySeconds : Atoms.NO_EXPIRY,
                 isTombstone ? 0 : value,
-                stamp);
+                hlcTime);
     }
 
     static TestAtom createCell(int row, long timestamp) {
@@ -74,7 +81,7 @@ record TestAtom(
         writer.endRow();
         var mutation =
                 new Mutation(PartitionKey.of(1, Bytes.EMPTY), writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+        mutation.assignHlcTime(hlcTime);
         return mutation.rows();
     }
 
@@ -96,7 +103,7 @@ record TestAtom(
                         atom.timestamp(),
                         atom.expirySeconds(),
                         atom.isTombstone() ? 0 : rows[atom.valueOffset()] & 0xFF,
-                        atom.stamp()));
+                        atom.hlcTime()));
             }
         }
         return atoms;

@@ -41,13 +41,13 @@ class WideRowTest {
         List<AtomCursor> atoms = listAtoms(row);
 
         assertThat(builder.build(command, row).rows())
-                .isEqualTo(mergeAtoms(List.of(row), atom -> atom.isLive(NOW_SECONDS) || atom.stamp() > 1));
+                .isEqualTo(mergeAtoms(List.of(row), atom -> atom.isLive(NOW_SECONDS) || atom.hlcTime() > 1));
         assertThat(builder.getLiveRowCount() > 0).isEqualTo(atoms.stream().anyMatch(atom -> atom.isLive(NOW_SECONDS)));
         var timestamps = atoms.stream().mapToLong(AtomCursor::timestamp).summaryStatistics();
-        var stamps = atoms.stream().mapToLong(AtomCursor::stamp).summaryStatistics();
+        var hlcTimes = atoms.stream().mapToLong(AtomCursor::hlcTime).summaryStatistics();
         assertThat(new Mutation(KEY, row).computeTimes())
-                .isEqualTo(
-                        new Mutation.Times(timestamps.getMin(), timestamps.getMax(), stamps.getMin(), stamps.getMax()));
+                .isEqualTo(new Mutation.Times(
+                        timestamps.getMin(), timestamps.getMax(), hlcTimes.getMin(), hlcTimes.getMax()));
     }
 
     private static byte[] drawRow(RandomGenerator random) {
@@ -86,9 +86,9 @@ class WideRowTest {
         }
         writer.endRow();
         var mutation = new Mutation(KEY, writer.output().toByteArray());
-        long stamp = random.nextInt(1, 3);
-        mutation.assignStamp(stamp);
-        assertThat(listAtoms(mutation.rows())).allMatch(atom -> atom.stamp() == stamp);
+        long hlcTime = random.nextInt(1, 3);
+        mutation.assignHlcTime(hlcTime);
+        assertThat(listAtoms(mutation.rows())).allMatch(atom -> atom.hlcTime() == hlcTime);
         return mutation.rows();
     }
 

@@ -14,8 +14,8 @@ import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.ClientChannel;
 import dev.tutti.cql.CqlConnection;
 import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
-import dev.tutti.cql.execution.Shard;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
@@ -51,7 +51,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private static final String LZ4 = "lz4";
 
     private final NodeCqlService service;
-    private final Shard shard;
+    private final CqlShard shard;
     private final ClientChannel channel;
     private final ResponseWriter responses;
     private final FrameDecoder decoder;
@@ -63,7 +63,7 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private long unauthenticatedByteCount;
     private int loginAttemptCount;
 
-    ClientConnection(NodeCqlService service, Shard shard, ClientChannel channel) {
+    ClientConnection(NodeCqlService service, CqlShard shard, ClientChannel channel) {
         this.service = service;
         this.shard = shard;
         this.channel = channel;

@@ -11,7 +11,7 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.protocol.SchemaEvent;
-import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.system.NodeRows;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,7 +128,7 @@ final class EventBroadcaster {
     void handleMetadataChange(ClusterMetadata next) {
         ClusterMetadata previous = metadata;
         metadata = next;
-        if (Catalog.getSchemaEpoch(previous) != Catalog.getSchemaEpoch(next)) {
+        if (SchemaCatalog.getSchemaEpoch(previous) != SchemaCatalog.getSchemaEpoch(next)) {
             broadcastSchemaChanges(listSchemaObjects(previous), listSchemaObjects(next));
         }
         if (next.countRanges(ReplicaSet::isMoving) == 0) {

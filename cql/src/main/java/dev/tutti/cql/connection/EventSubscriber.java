@@ -5,8 +5,8 @@ import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
-import dev.tutti.cql.execution.Shard;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.ResponseWriter;
@@ -33,7 +33,7 @@ final class EventSubscriber {
     /** The Java driver defers events for a second after the latest one, but at most 20 of them. */
     private static final long MAX_DEBOUNCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** The time for a driver's next control node to adopt the epoch. */
+    /** The time for a driver's next control node to apply the epoch. */
     private static final long RECONNECTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A connection that registers this long after STARTUP has served requests, and replaces a control connection. */
@@ -66,7 +66,7 @@ final class EventSubscriber {
     private boolean isMoving;
 
     EventSubscriber(
-            Shard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
+            CqlShard shard, Session session, ResponseWriter responses, DriverKind driver, Runnable connectionCloser) {
         loop = shard.getLoop();
         cluster = shard.getCluster();
         this.session = session;

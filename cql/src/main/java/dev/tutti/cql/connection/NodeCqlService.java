@@ -9,7 +9,7 @@ import dev.tutti.cql.CqlService;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.TableSizeSource;
-import dev.tutti.cql.execution.Shard;
+import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementCompiler;
 import dev.tutti.cql.system.SystemTables;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 /** Wires the parts of the CQL front end. Thread-safe. */
 public final class NodeCqlService implements CqlService {
     private final Authenticator authenticator;
-    private final List<Shard> shards;
+    private final List<CqlShard> shards;
     private final StatementCache statements;
     private final EventBroadcaster events;
     private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
@@ -40,8 +40,8 @@ public final class NodeCqlService implements CqlService {
             RequestObserver observer) {
         this.authenticator = authenticator;
         shards = IntStream.range(0, shardLoops.size())
-                .mapToObj(index ->
-                        new Shard(index, shardLoops.get(index), dataServices.get(index), cluster, settings, observer))
+                .mapToObj(index -> new CqlShard(
+                        index, shardLoops.get(index), dataServices.get(index), cluster, settings, observer))
                 .toList();
         var compiler =
                 new StatementCompiler(new SystemTables(cluster, settings.clientPort(), tableSizes), authenticator);
@@ -63,7 +63,7 @@ public final class NodeCqlService implements CqlService {
 
     @Override
     public int getInFlightCount() {
-        return shards.stream().mapToInt(Shard::getInFlightCount).sum();
+        return shards.stream().mapToInt(CqlShard::getInFlightCount).sum();
     }
 
     @Override

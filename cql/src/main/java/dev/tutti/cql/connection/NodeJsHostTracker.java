@@ -1,8 +1,8 @@
 package dev.tutti.cql.connection;
 
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
-import dev.tutti.cql.execution.Shard;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,7 +18,7 @@ import java.util.function.BiConsumer;
 final class NodeJsHostTracker {
     /** The time for the driver to apply the rows of the node tables. A blocked application takes longer, and handles
      * later events before the rows, so each status is repeated at the next read, which proves that they were applied. */
-    private static final long ROW_ADOPTION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long ROW_PROCESSING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private enum State {
         /** The node tables show another data center. */
@@ -46,12 +46,12 @@ final class NodeJsHostTracker {
         }
     }
 
-    private final Shard shard;
+    private final CqlShard shard;
     private final Session session;
     private final BiConsumer<NodeEvent, NodeInfo> eventSender;
     private final Map<Integer, Host> hostById = new LinkedHashMap<>();
 
-    NodeJsHostTracker(Shard shard, Session session, BiConsumer<NodeEvent, NodeInfo> eventSender) {
+    NodeJsHostTracker(CqlShard shard, Session session, BiConsumer<NodeEvent, NodeInfo> eventSender) {
         this.shard = shard;
         this.session = session;
         this.eventSender = eventSender;
@@ -102,14 +102,14 @@ final class NodeJsHostTracker {
         var readStates = new LinkedHashMap<Host, State>();
         hostById.values().forEach(host -> readStates.put(host, host.state));
         if (!readStates.isEmpty()) {
-            shard.getLoop().schedule(ROW_ADOPTION_DELAY_NANOS, () -> {
-                readStates.forEach(this::recordAdoption);
+            shard.getLoop().schedule(ROW_PROCESSING_DELAY_NANOS, () -> {
+                readStates.forEach(this::recordRowProcessing);
                 updateRingView();
             });
         }
     }
 
-    private void recordAdoption(Host host, State readState) {
+    private void recordRowProcessing(Host host, State readState) {
         if (host.state == readState && readState == State.ANNOUNCED) {
             host.state = State.IGNORED;
         } else if (host.state == readState && readState == State.RESTORED) {

@@ -11,8 +11,8 @@ import dev.tutti.cql.parser.CqlParser.DescribeContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.schema.Catalog;
 import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.types.NativeType;
@@ -29,7 +29,7 @@ public final class DescribeStatement {
     private static final List<String> DEFINITION_COLUMNS = List.of("keyspace_name", "type", "name", "create_statement");
 
     private final Compilation compilation;
-    private final Catalog catalog;
+    private final SchemaCatalog catalog;
     private final DescribeContext statement;
 
     public DescribeStatement(Compilation compilation, DescribeContext statement) {
@@ -128,7 +128,7 @@ public final class DescribeStatement {
         String name = Syntax.formatName(keyspaceName);
         String replication = catalog.getReplication(keyspaceName).entrySet().stream()
                 .map(option -> Syntax.formatString(option.getKey()) + ": "
-                        + Syntax.formatString(option.getValue().replace(Catalog.STRATEGY_PACKAGE, "")))
+                        + Syntax.formatString(option.getValue().replace(SchemaCatalog.STRATEGY_PACKAGE, "")))
                 .collect(Collectors.joining(", ", "{", "}"));
         String definition =
                 "CREATE KEYSPACE " + name + " WITH replication = " + replication + "  AND durable_writes = true;";

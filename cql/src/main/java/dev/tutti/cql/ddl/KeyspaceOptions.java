@@ -3,7 +3,7 @@ package dev.tutti.cql.ddl;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cql.parser.CqlParser.PropertyContext;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.SchemaCatalog;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ record KeyspaceOptions(Replication replication, boolean hasFactor, boolean mayLo
         }
         String className = String.valueOf(options.remove("class"));
         String factor = options.remove(FACTOR_OPTION);
-        Replication.Strategy strategy = switch (className.replace(Catalog.STRATEGY_PACKAGE, "")) {
+        Replication.Strategy strategy = switch (className.replace(SchemaCatalog.STRATEGY_PACKAGE, "")) {
             case "SimpleStrategy" -> Replication.Strategy.SIMPLE;
             case "NetworkTopologyStrategy" -> Replication.Strategy.NETWORK_TOPOLOGY;
             default ->

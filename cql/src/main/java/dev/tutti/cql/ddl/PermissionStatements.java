@@ -2,7 +2,7 @@ package dev.tutti.cql.ddl;
 
 import dev.tutti.cluster.change.RoleChange;
 import dev.tutti.cluster.metadata.Role.Grant;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Permissions;
 import dev.tutti.cql.execution.Plan;
@@ -24,7 +24,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles GRANT, REVOKE and LIST PERMISSIONS, mapping Cassandra's permissions to the three rights on a keyspace. */
+/**
+ * Compiles GRANT, REVOKE and LIST PERMISSIONS, mapping Cassandra's permissions to the three permissions on a keyspace.
+ */
 public final class PermissionStatements {
     private static final List<ColumnSpec> PERMISSION_COLUMNS = Stream.of("role", "username", "resource", "permission")
             .map(name -> new ColumnSpec(RoleStatements.AUTH_KEYSPACE, "permissions", name, NativeType.TEXT))
@@ -38,10 +40,10 @@ public final class PermissionStatements {
         String keyspaceName = findKeyspaceName(statement.resource());
         Set<String> permissions = parsePermissions(statement.permissions());
         var grants = new ArrayList<Grant>();
-        for (Right right : Right.values()) {
-            if (permissions.containsAll(Permissions.getNames(right))) {
-                grants.add(new Grant(keyspaceName, right));
-                Permissions.getNames(right).forEach(permissions::remove);
+        for (Permission permission : Permission.values()) {
+            if (permissions.containsAll(Permissions.getNames(permission))) {
+                grants.add(new Grant(keyspaceName, permission));
+                Permissions.getNames(permission).forEach(permissions::remove);
             }
         }
         if (!permissions.isEmpty()) {
@@ -49,8 +51,8 @@ public final class PermissionStatements {
                     + " by themselves: use ALL, SELECT, MODIFY, or CREATE, ALTER, DROP together");
         }
         RoleChange change = statement.GRANT() == null
-                ? new RoleChange.RevokeRights(roleName, grants)
-                : new RoleChange.GrantRights(roleName, grants);
+                ? new RoleChange.RevokePermissions(roleName, grants)
+                : new RoleChange.GrantPermissions(roleName, grants);
         return request -> {
             RoleStatements.checkSuperuser(request, "grant and revoke permissions");
             if (keyspaceName != null
@@ -79,7 +81,7 @@ public final class PermissionStatements {
 
     private static Stream<List<byte[]>> createRows(String roleName, Grant grant, Set<String> permissions) {
         String resource = grant.keyspace() == null ? "<all keyspaces>" : "<keyspace " + grant.keyspace() + ">";
-        return Permissions.getNames(grant.right()).stream()
+        return Permissions.getNames(grant.permission()).stream()
                 .filter(permissions::contains)
                 .map(permission -> Stream.of(roleName, roleName, resource, permission)
                         .map(Values::ofText)
@@ -89,7 +91,7 @@ public final class PermissionStatements {
     private static Set<String> parsePermissions(PermissionsContext permissions) {
         Stream<String> names = permissions.ALL() == null
                 ? permissions.permission().stream().map(name -> name.getText().toUpperCase(Locale.ROOT))
-                : Stream.of(Right.values()).map(Permissions::getNames).flatMap(List::stream);
+                : Stream.of(Permission.values()).map(Permissions::getNames).flatMap(List::stream);
         return names.collect(Collectors.toCollection(TreeSet::new));
     }
 

@@ -36,7 +36,8 @@ final class Proposals {
                 change instanceof SchemaChange schemaChange && timestamp != QueryOptions.NO_TIMESTAMP
                         ? schemaChange.withClientTimestamp(timestamp)
                         : change;
-        Adoptions.checkMembers(request, identified, () -> submitChange(request, identified, ignoredReason, onDecided));
+        EpochApplicationBarrier.checkMembers(
+                request, identified, () -> submitChange(request, identified, ignoredReason, onDecided));
     }
 
     private static void submitChange(
@@ -52,12 +53,13 @@ final class Proposals {
                 ? cluster.proposeWithIntent(
                         schemaChange,
                         precondition,
-                        Adoptions.requiresAllMembers(request),
+                        EpochApplicationBarrier.requiresAllMembers(request),
                         sendNanos,
                         request.getPlannedMetadata())
                 : cluster.propose(change, precondition);
         CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
-                ? () -> Adoptions.waitUntilInForce(request, change, decided, true, () -> onDecided.accept(decided))
+                ? () -> EpochApplicationBarrier.waitUntilInForce(
+                        request, change, decided, true, () -> onDecided.accept(decided))
                 : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
         request.continueAfter(nextStep, Runnable::run);
     }
@@ -69,14 +71,14 @@ final class Proposals {
             request.fail(failure);
         } else if (rejection.getReason() == Reason.UNAVAILABLE) {
             request.recordRefusedChange();
-            Adoptions.refuseChange(request, change, toError(request, change, rejection));
+            EpochApplicationBarrier.refuseChange(request, change, toError(request, change, rejection));
         } else if (rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
             request.fail(toError(request, change, rejection));
         } else {
             if (rejection.getReason() == Reason.UNSAFE) {
                 request.recordRefusedChange();
             }
-            Adoptions.waitUntilInForce(
+            EpochApplicationBarrier.waitUntilInForce(
                     request,
                     change,
                     request.getShard().getCluster().getMetadata(),

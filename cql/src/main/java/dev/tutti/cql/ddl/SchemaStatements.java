@@ -4,7 +4,7 @@ import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Request;
@@ -74,7 +74,7 @@ public final class SchemaStatements {
             }
             compilation.checkModifiable(name);
             return request -> {
-                request.getSession().checkRight(name, Right.ADMIN);
+                request.getSession().checkPermission(name, Permission.ADMIN);
                 request.completeWithVoid();
             };
         }
@@ -177,7 +177,7 @@ public final class SchemaStatements {
         Table table = compilation.requireTable(statement.tableName());
         compilation.checkModifiable(table.getKeyspaceName());
         return request -> {
-            request.getSession().checkRight(table.getKeyspaceName(), Right.WRITE);
+            request.getSession().checkPermission(table.getKeyspaceName(), Permission.WRITE);
             var change = new SchemaChange.TruncateTable(table.getKeyspaceName(), table.getName());
             Proposals.propose(request, change, null, _ -> request.completeWithVoid());
         };
@@ -220,7 +220,7 @@ public final class SchemaStatements {
     Plan createPlan(SchemaChange change, SchemaEvent event, @Nullable Reason ignoredReason, List<String> warnings) {
         compilation.checkModifiable(event.keyspaceName());
         return request -> {
-            request.getSession().checkRight(event.keyspaceName(), Right.ADMIN);
+            request.getSession().checkPermission(event.keyspaceName(), Permission.ADMIN);
             warnings.forEach(request::addWarning);
             Proposals.propose(request, change, ignoredReason, decided -> {
                 warnOfTimestampFloor(request, change, decided);

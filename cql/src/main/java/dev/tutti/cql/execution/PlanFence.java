@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * Judges a finished execution by the node's latest metadata. Replicas refuse a request that predates their version of
- * its table or of the roles, and its coordinator then adopts their epoch. So a quorum that knew of a change has made it
- * known here. Confined to the shard's loop.
+ * its table or of the roles, and its coordinator then applies their epoch. So a quorum that knew of a change has made
+ * it known here. Confined to the shard's loop.
  */
 final class PlanFence {
     enum Verdict {
@@ -38,7 +38,7 @@ final class PlanFence {
         if (latest.getEpoch() == plannedMetadata.getEpoch()
                 || accesses.stream()
                         .allMatch(access -> access.isValidAt(latest)
-                                && session.hasRight(access.table().getKeyspaceName(), access.right()))) {
+                                && session.hasPermission(access.table().getKeyspaceName(), access.permission()))) {
             return Verdict.VALID;
         }
         return accesses.stream().allMatch(access -> access.isRepeatableAt(latest))

@@ -6,7 +6,7 @@ import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.memory.MemoryPool;
@@ -64,7 +64,7 @@ public final class Request {
     }
 
     private final Session session;
-    private final Shard shard;
+    private final CqlShard shard;
     private final int streamId;
     private final long startNanos;
     private final Reservation reservation;
@@ -96,7 +96,10 @@ public final class Request {
     private @Nullable PlanFence fence;
     private int planCount;
 
-    /** The epoch of the first write access. A change whose intent is later is concurrent with the request, and may void it. */
+    /**
+     * The epoch of the first write access. A change whose intent is later is concurrent with the request, and may
+     * invalidate it.
+     */
     private long firstPlanEpoch = Long.MAX_VALUE;
 
     /** The table of that access. A batch may have waited before its writes to other tables were recorded, so they are not exempt. */
@@ -201,11 +204,11 @@ public final class Request {
 
     /** Throws unless the client may make the access, and makes the response depend on its assumptions. */
     public void beginAccess(TableAccess access) {
-        session.checkRight(access.table().getKeyspaceName(), access.right());
+        session.checkPermission(access.table().getKeyspaceName(), access.permission());
         if (session.getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
-        if (access.right() == Right.WRITE) {
+        if (access.permission() == Permission.WRITE) {
             requireNoLaterTruncation(access.table());
             shard.getCluster().recordWrite(access.table().getId(), startNanos);
             requireNoIntent(access);
@@ -255,7 +258,7 @@ public final class Request {
         }
         List<ChangeIntent> intents = latest.getIntents().stream()
                 .filter(intent -> (intent.epoch() <= firstPlanEpoch || !tableUuid.equals(firstTableUuid))
-                        && access.isVoidedBy(intent))
+                        && access.isInvalidatedBy(intent))
                 .toList();
         if (!intents.isEmpty()) {
             throw new IntentConflict(intents);
@@ -344,7 +347,7 @@ public final class Request {
         return session;
     }
 
-    public Shard getShard() {
+    public CqlShard getShard() {
         return shard;
     }
 

@@ -48,7 +48,7 @@ public final class ResultMemory {
     /** The limits of the reads in flight, and the sizes of the results that are not consumed. */
     private long readBytes;
 
-    private long listingBytes;
+    private long rangeScanBytes;
     private long responseBytes;
     private long peakHeldBytes;
     private long inFlightBytes;
@@ -101,10 +101,10 @@ public final class ResultMemory {
     /** Returns whether a further read of byteCount may start before the earlier ones are consumed. */
     public boolean tryReserveReadAhead(long byteCount) {
         return readBytes + byteCount <= MAX_READ_AHEAD_BYTES
-                && tryCover(Math.max(baseBytes, byteCount + listingBytes + responseBytes) + readBytes);
+                && tryCover(Math.max(baseBytes, byteCount + rangeScanBytes + responseBytes) + readBytes);
     }
 
-    /** Counts a read or listing that is about to be sent. It stays counted until {@link #endRead}. */
+    /** Counts a read or range scan that is about to be sent. It stays counted until {@link #endRead}. */
     public void beginRead(long byteCount) {
         require(byteCount, 0);
         readBytes += byteCount;
@@ -138,9 +138,9 @@ public final class ResultMemory {
     }
 
     /** Covers the listed partitions that the statement holds from now on. */
-    public void setListingBytes(long byteCount) {
-        require(0, byteCount - listingBytes);
-        listingBytes = byteCount;
+    public void setRangeScanBytes(long byteCount) {
+        require(0, byteCount - rangeScanBytes);
+        rangeScanBytes = byteCount;
     }
 
     /** Covers a response that has grown to byteCount. */
@@ -165,7 +165,7 @@ public final class ResultMemory {
     }
 
     private void require(long addedReadBytes, long addedHeldBytes) {
-        long heldBytes = listingBytes + responseBytes + addedHeldBytes;
+        long heldBytes = rangeScanBytes + responseBytes + addedHeldBytes;
         peakHeldBytes = Math.max(peakHeldBytes, heldBytes);
         if (!tryCover(readBytes + addedReadBytes + heldBytes)) {
             // Doubling bounds the number of restarts.

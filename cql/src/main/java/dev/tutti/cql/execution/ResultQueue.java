@@ -34,7 +34,7 @@ final class ResultQueue {
     private record Entry(
             Reservation reservation, LongSupplier size, long deadlineNanos, CompletableFuture<Void> future) {}
 
-    private final Shard shard;
+    private final CqlShard shard;
     private final ResponseWriter responses;
     private final boolean isForLargeResults;
     private final ArrayDeque<Entry> entries = new ArrayDeque<>(0);
@@ -51,7 +51,7 @@ final class ResultQueue {
     private @Nullable CompletableFuture<Void> writability;
 
     /** @param isForLargeResults if false, the waits are short, and count toward {@link AdmissionControl}'s limit instead */
-    ResultQueue(Shard shard, ResponseWriter responses, boolean isForLargeResults) {
+    ResultQueue(CqlShard shard, ResponseWriter responses, boolean isForLargeResults) {
         this.isForLargeResults = isForLargeResults;
         this.shard = shard;
         this.responses = responses;

@@ -3,7 +3,7 @@ package dev.tutti.cql.execution;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
@@ -14,12 +14,14 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** What statements know of their connection: its keyspace and its client's rights. Confined to the shard's loop. */
+/**
+ * What statements know of their connection: its keyspace and its client's permissions. Confined to the shard's loop.
+ */
 public final class Session {
     public static final String UNCONFIRMED_ROLE_MESSAGE =
             "This node cannot confirm the role: it is cut off from most other nodes, or cannot store their metadata";
 
-    private final Shard shard;
+    private final CqlShard shard;
     private final ResponseWriter responses;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
@@ -51,7 +53,7 @@ public final class Session {
 
     private long roleEpoch = -1;
 
-    public Session(Shard shard, ResponseWriter responses) {
+    public Session(CqlShard shard, ResponseWriter responses) {
         this.shard = shard;
         this.responses = responses;
         smallResults = new ResultQueue(shard, responses, false);
@@ -63,7 +65,7 @@ public final class Session {
         return sendTimeEstimator;
     }
 
-    Shard getShard() {
+    CqlShard getShard() {
         return shard;
     }
 
@@ -159,7 +161,7 @@ public final class Session {
         hasAccessedData |= kind != RequestKind.OTHER;
     }
 
-    /** Limits the client to the rights that the role has at each later request. */
+    /** Limits the client to the permissions that the role has at each later request. */
     public void restrictToRole(Role loginRole) {
         roleName = loginRole.name();
         roleCreationEpoch = loginRole.creationEpoch();
@@ -217,20 +219,20 @@ public final class Session {
     }
 
     /** Throws Unauthorized unless the client has right on the keyspace, or on all keyspaces if that is null. */
-    public void checkRight(@Nullable String targetKeyspace, Right right) {
-        if (!hasRight(targetKeyspace, right)) {
-            throw CqlException.unauthorized(
-                    "Role " + roleName + " has no " + String.join("/", Permissions.getNames(right)) + " permission on "
-                            + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
+    public void checkPermission(@Nullable String targetKeyspace, Permission permission) {
+        if (!hasPermission(targetKeyspace, permission)) {
+            throw CqlException.unauthorized("Role " + roleName + " has no "
+                    + String.join("/", Permissions.getNames(permission)) + " permission on "
+                    + (targetKeyspace == null ? "all keyspaces" : "keyspace " + targetKeyspace));
         }
     }
 
-    boolean hasRight(@Nullable String targetKeyspace, Right right) {
+    boolean hasPermission(@Nullable String targetKeyspace, Permission permission) {
         if (roleName == null) {
             return true;
         }
         Role current = findRole();
-        return current != null && current.hasRight(targetKeyspace, right);
+        return current != null && current.hasPermission(targetKeyspace, permission);
     }
 
     private @Nullable Role findRole() {

@@ -4,7 +4,7 @@ import dev.tutti.cluster.change.ChangeScope;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TypeGraph;
 import dev.tutti.cluster.metadata.TypeMetadata;
@@ -15,13 +15,13 @@ import java.util.List;
 /**
  * What a plan assumes about one table. Immutable.
  *
- * @param right READ or WRITE
+ * @param permission READ or WRITE
  * @param writtenColumnIds empty for a read
  * @param usesDefaultTtl whether the written cells may get the table's default time to live
  */
-public record TableAccess(Table table, Right right, List<Integer> writtenColumnIds, boolean usesDefaultTtl) {
+public record TableAccess(Table table, Permission permission, List<Integer> writtenColumnIds, boolean usesDefaultTtl) {
     public static TableAccess ofRead(Table table) {
-        return new TableAccess(table, Right.READ, List.of(), false);
+        return new TableAccess(table, Permission.READ, List.of(), false);
     }
 
     /** Returns whether a plan for latest would read or write what this one does. */
@@ -31,7 +31,7 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
         if (current == null || !areTypesValidAt(latest)) {
             return false;
         }
-        if (right == Right.READ) {
+        if (permission == Permission.READ) {
             return current.columns().equals(planned.columns());
         }
         return Collections.disjoint(writtenColumnIds, current.droppedColumnIds())
@@ -43,7 +43,7 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
     /** A driver omits the fields that this node did not announce, so an added field outdates a write too. */
     private boolean areTypesValidAt(ClusterMetadata latest) {
         List<TypeMetadata> currentTypes = latest.getTypes(table.getMetadata().keyspaceId());
-        return currentTypes.containsAll(right == Right.READ ? table.getUsedTypes() : collectWrittenTypes());
+        return currentTypes.containsAll(permission == Permission.READ ? table.getUsedTypes() : collectWrittenTypes());
     }
 
     private List<TypeMetadata> collectWrittenTypes() {
@@ -54,9 +54,9 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
                         .toList());
     }
 
-    /** Returns whether the change that intent announces would void what this access writes. */
-    boolean isVoidedBy(ChangeIntent intent) {
-        return right == Right.WRITE
+    /** Returns whether the change that intent announces would invalidate what this access writes. */
+    boolean isInvalidatedBy(ChangeIntent intent) {
+        return permission == Permission.WRITE
                 && intent.coversAnyPath(ChangeScope.createWritePaths(
                         table.getKeyspaceName(),
                         table.getName(),
@@ -67,6 +67,6 @@ public record TableAccess(Table table, Right right, List<Integer> writtenColumnI
 
     /** Returns whether the access has left nothing behind: it is a read, or its table was truncated or dropped. */
     boolean isRepeatableAt(ClusterMetadata latest) {
-        return right == Right.READ || latest.isTableDropped(table.getId());
+        return permission == Permission.READ || latest.isTableDropped(table.getId());
     }
 }

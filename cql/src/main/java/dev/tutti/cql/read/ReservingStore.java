@@ -4,11 +4,11 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultMemory;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 
@@ -16,16 +16,16 @@ import dev.tutti.replication.request.RequestFailure;
  * Reads the replicas within a statement's {@link ResultMemory}. Each command states what is reserved for it, and is sent
  * again with more if a replica's result is larger. Confined to the shard's loop.
  */
-final class ReservingStore implements PartitionStore {
-    /** Covers a wave of answers to a listing, which is planned to fill one page of it. */
-    private static final int MIN_LISTING_BYTES = 1 << 20;
+final class ReservingStore implements PartitionSource {
+    /** Covers a wave of answers to a range scan, which is planned to fill one page of it. */
+    private static final int MIN_RANGE_SCAN_BYTES = 1 << 20;
 
     private final Request request;
     private final ResultMemory memory;
     private final DataService dataService;
     private final ConsistencyLevel consistency;
     private final long sliceBytes;
-    private int listingBytes = MIN_LISTING_BYTES;
+    private int rangeScanBytes = MIN_RANGE_SCAN_BYTES;
 
     /** @param sliceBytes the size of the slices, which each read carries */
     ReservingStore(Request request, long sliceBytes) {
@@ -66,19 +66,19 @@ final class ReservingStore implements PartitionStore {
     }
 
     @Override
-    public void listPartitions(ListCommand command, RequestCallback<PartitionPage> callback) {
-        memory.setListingBytes(0);
-        memory.beginRead(listingBytes);
+    public void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback) {
+        memory.setRangeScanBytes(0);
+        memory.beginRead(rangeScanBytes);
         dataService.listPartitions(
-                command.withReservedBytes(listingBytes), consistency, new Exchange<>(listingBytes, callback) {
+                command.withReservedBytes(rangeScanBytes), consistency, new Exchange<>(rangeScanBytes, callback) {
                     @Override
                     void holdResult(PartitionPage page) {
-                        memory.setListingBytes(listingBytes);
+                        memory.setRangeScanBytes(rangeScanBytes);
                     }
 
                     @Override
                     void retry(int resultBytes) {
-                        listingBytes = resultBytes + MIN_LISTING_BYTES;
+                        rangeScanBytes = resultBytes + MIN_RANGE_SCAN_BYTES;
                         listPartitions(command, callback);
                     }
                 });

@@ -30,13 +30,13 @@ final class RowDigest {
     private boolean isEmpty = true;
 
     /** The newest partition or range tombstone of the first result. It may lack those beyond its boundary. */
-    private long firstDeletionStamp = Long.MIN_VALUE;
+    private long firstDeletionHlcTime = Long.MIN_VALUE;
 
     /** The newest such tombstone of all results that is not recent. */
-    private long maxOldDeletionStamp = Long.MIN_VALUE;
+    private long maxOldDeletionHlcTime = Long.MIN_VALUE;
 
     /** Recent deletions may arrive in any order, so the newest does not stand for the others. */
-    private final LongHashSet recentDeletionStamps = new LongHashSet();
+    private final LongHashSet recentDeletionHlcTimes = new LongHashSet();
 
     /** @param boundary if not null, the rows that a read passes before it are left out */
     RowDigest(byte @Nullable [] boundary) {
@@ -53,24 +53,24 @@ final class RowDigest {
             } else if (row.keyKind() != RowKeys.STATIC
                     && deletesBeyondBoundary(command, row)
                     && atom.reset(row).next()) {
-                addDeletion(command, atom.stamp());
+                addDeletion(command, atom.hlcTime());
             }
         }
         isEmpty = false;
     }
 
-    private void addDeletion(ReadCommand command, long stamp) {
+    private void addDeletion(ReadCommand command, long hlcTime) {
         if (isEmpty) {
-            firstDeletionStamp = Math.max(firstDeletionStamp, stamp);
+            firstDeletionHlcTime = Math.max(firstDeletionHlcTime, hlcTime);
         }
-        if (stamp > computeRecentStamp(command)) {
-            recentDeletionStamps.add(stamp);
+        if (hlcTime > computeRecentHlcTime(command)) {
+            recentDeletionHlcTimes.add(hlcTime);
         } else {
-            maxOldDeletionStamp = Math.max(maxOldDeletionStamp, stamp);
+            maxOldDeletionHlcTime = Math.max(maxOldDeletionHlcTime, hlcTime);
         }
     }
 
-    private static long computeRecentStamp(ReadCommand command) {
+    private static long computeRecentHlcTime(ReadCommand command) {
         return (command.nowSeconds() - RECENT_SECONDS) * MICROS_PER_SECOND;
     }
 
@@ -86,13 +86,13 @@ final class RowDigest {
 
     /** Recent tombstones count, since they reveal a row that came and went. Repair omits older ones at any time. */
     private void addRow(ReadCommand command, RowCursor row, AtomCursor atom) {
-        long recentStamp = computeRecentStamp(command);
+        long recentHlcTime = computeRecentHlcTime(command);
         long keyHash = row.computeKeyHash();
         boolean hasMarker = false;
         for (atom.reset(row); atom.next(); ) {
             boolean isLive = atom.isLive(command.nowSeconds());
             // Behind a live marker, unselected cells do not even decide whether the row exists.
-            if ((isLive || atom.stamp() > recentStamp) && !(hasMarker && command.isUnselected(atom.columnId()))) {
+            if ((isLive || atom.hlcTime() > recentHlcTime) && !(hasMarker && command.isUnselected(atom.columnId()))) {
                 long atomHash = atom.computeHash(keyHash);
                 hash += atomHash;
                 if (!isLive) {
@@ -125,9 +125,9 @@ final class RowDigest {
 
     boolean isUnchangedSince(RowDigest earlier) {
         return hash == earlier.hash
-                && maxOldDeletionStamp <= Math.max(earlier.maxOldDeletionStamp, earlier.firstDeletionStamp)
-                && recentDeletionStamps.stream()
-                        .allMatch(stamp ->
-                                stamp <= earlier.firstDeletionStamp || earlier.recentDeletionStamps.contains(stamp));
+                && maxOldDeletionHlcTime <= Math.max(earlier.maxOldDeletionHlcTime, earlier.firstDeletionHlcTime)
+                && recentDeletionHlcTimes.stream()
+                        .allMatch(hlcTime -> hlcTime <= earlier.firstDeletionHlcTime
+                                || earlier.recentDeletionHlcTimes.contains(hlcTime));
     }
 }

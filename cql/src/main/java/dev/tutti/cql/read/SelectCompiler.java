@@ -12,7 +12,7 @@ import dev.tutti.cql.restriction.RestrictionCompiler;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.restriction.RowFilter;
 import dev.tutti.cql.schema.Column;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.term.Term;
@@ -32,7 +32,7 @@ public final class SelectCompiler {
     public static Plan compile(
             Compilation compilation,
             SelectContext select,
-            BiFunction<Table, Request, CompletableFuture<PartitionStore>> getSystemStore) {
+            BiFunction<Table, Request, CompletableFuture<PartitionSource>> getSystemStore) {
         Table table = compilation.requireTable(select.tableName());
         if (select.JSON() != null || select.GROUP() != null) {
             throw CqlException.unsupported(select.JSON() != null ? "SELECT JSON" : "GROUP BY");

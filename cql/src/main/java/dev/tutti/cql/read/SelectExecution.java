@@ -18,10 +18,10 @@ import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.restriction.RowFilter;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import java.util.List;
@@ -56,8 +56,8 @@ final class SelectExecution {
     private static final int MAX_CONCURRENT_READ_COUNT = 64;
     private static final int INITIAL_CONCURRENT_READ_COUNT = 8;
 
-    /** The least row limit of a listing that follows one which did not fill the page, as when rows are deleted. */
-    private static final int MIN_CONTINUED_LISTING_ROW_COUNT = 16;
+    /** The least row limit of a range scan that follows one which did not fill the page, as when rows are deleted. */
+    private static final int MIN_CONTINUED_RANGE_SCAN_ROW_COUNT = 16;
 
     /** A read that ended short of the response is repeated with this many times the limit that ended it. */
     private static final int LIMIT_GROWTH_FACTOR = 4;
@@ -74,7 +74,7 @@ final class SelectExecution {
     /** A page that is this slow to fill, usually because of tombstones, is returned short to beat client timeouts. */
     private static final long MAX_PAGE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** The least row limit of a read or listing whose rows are filtered, since few of them may match. */
+    /** The least row limit of a read or range scan whose rows are filtered, since few of them may match. */
     private static final int MIN_FILTERED_ROW_LIMIT = 1024;
 
     /** A statement with a filter or expensive selectors fails after this long without a page: nothing else stops it when its client times out. */
@@ -88,7 +88,7 @@ final class SelectExecution {
     private static final long NOT_REPEATING = -1;
 
     private final Request request;
-    private final PartitionStore store;
+    private final PartitionSource store;
     private final ReadTemplate template;
     private final RowCollector collector;
     private final @Nullable PagingState initialState;
@@ -99,13 +99,13 @@ final class SelectExecution {
     /** The keys that are known; those from nextKeyIndex have no read yet. */
     private List<PartitionKey> keys = List.of();
 
-    /** Empty, or for each of keys what its listing returned. */
+    /** Empty, or for each of keys what its range scan returned. */
     private List<ListedPartition> listedPartitions = List.of();
 
     private int nextKeyIndex;
-    private int minListingRowCount = 1;
-    private @Nullable ListCommand nextListing;
-    private boolean isListing;
+    private int minRangeScanRowCount = 1;
+    private @Nullable RangeScanCommand nextRangeScan;
+    private boolean isRangeScan;
 
     /** The started reads, in key order. */
     private @Nullable PartitionRead firstRead;
@@ -126,7 +126,7 @@ final class SelectExecution {
 
     SelectExecution(
             Request request,
-            PartitionStore store,
+            PartitionSource store,
             ReadTemplate template,
             RowCollector collector,
             @Nullable PagingState initialState) {
@@ -159,7 +159,7 @@ final class SelectExecution {
             keys = List.of(initialState.key());
         }
         if (!span.isEmpty()) {
-            nextListing = new ListCommand(
+            nextRangeScan = new RangeScanCommand(
                     template.table().getId(),
                     afterKey == null ? span.first() : afterKey.token(),
                     span.last(),
@@ -217,8 +217,8 @@ final class SelectExecution {
                     break;
                 }
                 startRead(keys.get(nextKeyIndex++), listedResult);
-            } else if (nextListing != null && !isListing && firstRead == null) {
-                startListing(nextListing);
+            } else if (nextRangeScan != null && !isRangeScan && firstRead == null) {
+                startRangeScan(nextRangeScan);
             } else {
                 break;
             }
@@ -226,24 +226,24 @@ final class SelectExecution {
         if (request.isCompleted()) {
             return false;
         }
-        if (firstRead == null && !isListing) {
+        if (firstRead == null && !isRangeScan) {
             collector.respond(null);
         }
         return firstRead != null && firstRead.result != null;
     }
 
-    private void startListing(ListCommand command) {
-        isListing = true;
-        int rowLimit = Math.max(minListingRowCount, collector.getCapacity());
-        minListingRowCount = template.filter() == null ? MIN_CONTINUED_LISTING_ROW_COUNT : MIN_FILTERED_ROW_LIMIT;
+    private void startRangeScan(RangeScanCommand command) {
+        isRangeScan = true;
+        int rowLimit = Math.max(minRangeScanRowCount, collector.getCapacity());
+        minRangeScanRowCount = template.filter() == null ? MIN_CONTINUED_RANGE_SCAN_ROW_COUNT : MIN_FILTERED_ROW_LIMIT;
         store.listPartitions(command.withRowLimit(rowLimit), new Callback<>() {
             @Override
             public void onSuccess(PartitionPage page) {
-                isListing = false;
+                isRangeScan = false;
                 listedPartitions = page.partitions();
                 keys = listedPartitions.stream().map(ListedPartition::key).toList();
                 nextKeyIndex = 0;
-                nextListing = page.next();
+                nextRangeScan = page.next();
                 advance();
             }
         });
@@ -367,7 +367,7 @@ final class SelectExecution {
             readCount--;
             maxReadCount = Math.min(MAX_CONCURRENT_READ_COUNT, maxReadCount + 1);
         }
-        if (firstRead == null && nextKeyIndex == keys.size() && nextListing == null) {
+        if (firstRead == null && nextKeyIndex == keys.size() && nextRangeScan == null) {
             collector.respond(null);
         } else if (collector.getCapacity() == 0 || boundary != null || isPageOverdue()) {
             int remainingCount = collector.getRowCountForLaterPages();
@@ -417,7 +417,7 @@ final class SelectExecution {
         private @Nullable ReadResult result;
         private @Nullable PartitionRead next;
 
-        /** False while result is that of a listing. */
+        /** False while result is that of a range scan. */
         private boolean wasSent;
 
         /** The rows returned from this partition, earlier pages included. Saturates below the absent limit. */

@@ -11,7 +11,7 @@ import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.restriction.Restrictions;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;
 import java.util.List;
@@ -40,7 +40,7 @@ final class SelectPlan implements Plan {
     private final Ordering ordering;
     private final @Nullable Term limit;
     private final @Nullable Term perPartitionLimit;
-    private final @Nullable Function<Request, CompletableFuture<PartitionStore>> systemStore;
+    private final @Nullable Function<Request, CompletableFuture<PartitionSource>> systemStore;
     private final boolean hasCount;
     private final TableAccess access;
     private final String description;
@@ -53,7 +53,7 @@ final class SelectPlan implements Plan {
             Ordering ordering,
             @Nullable Term limit,
             @Nullable Term perPartitionLimit,
-            @Nullable Function<Request, CompletableFuture<PartitionStore>> systemStore) {
+            @Nullable Function<Request, CompletableFuture<PartitionSource>> systemStore) {
         this.table = table;
         this.selection = selection;
         this.restrictions = restrictions;
@@ -93,8 +93,8 @@ final class SelectPlan implements Plan {
             request.reserveResult(this, true, starter);
             return;
         }
-        CompletableFuture<PartitionStore> content = systemStore.apply(request);
-        Consumer<PartitionStore> reader = store -> request.reserveResult(this, false, _ -> start(request, store));
+        CompletableFuture<PartitionSource> content = systemStore.apply(request);
+        Consumer<PartitionSource> reader = store -> request.reserveResult(this, false, _ -> start(request, store));
         if (content.isDone()) {
             reader.accept(content.join());
         } else {
@@ -106,12 +106,12 @@ final class SelectPlan implements Plan {
         start(request, null);
     }
 
-    private void start(Request request, @Nullable PartitionStore systemContent) {
+    private void start(Request request, @Nullable PartitionSource systemContent) {
         int rowLimit = evaluateLimit(limit, request);
         int partitionRowLimit = evaluateLimit(perPartitionLimit, request);
         List<RowSlice> slices = restrictions.evaluateSlices(request);
         long sliceBytes = reserveKeys(request, slices, slice -> slice.start().length + slice.end().length);
-        PartitionStore store = systemContent == null ? new ReservingStore(request, sliceBytes) : systemContent;
+        PartitionSource store = systemContent == null ? new ReservingStore(request, sliceBytes) : systemContent;
 
         byte[] encodedState = request.getOptions().pagingState();
         ResultMetadata requiredResult = request.getSession().readsColumnsOfEachPage() ? null : selection.metadata();

@@ -270,7 +270,7 @@ public final class RestrictionCompiler {
                 equalities.add(restriction);
                 position += restriction.columns().size();
             }
-            // A listing returns the first rows of each partition whatever the slices, so a scan tests these too.
+            // A range scan returns the first rows of each partition whatever the slices, so a scan tests these too.
             if (!isSlice || isScan) {
                 addCondition(restriction);
             }

@@ -40,7 +40,7 @@ import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.read.SelectCompiler;
-import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.system.SystemTables;
 import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.term.Variables;
@@ -144,7 +144,7 @@ public final class StatementCompiler {
         };
     }
 
-    private static Plan compileUse(Catalog catalog, String keyspaceName) {
+    private static Plan compileUse(SchemaCatalog catalog, String keyspaceName) {
         catalog.checkKeyspaceExists(keyspaceName);
         return request -> {
             request.getSession().setKeyspaceName(keyspaceName);

@@ -3,8 +3,8 @@ package dev.tutti.cql.system;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
-import dev.tutti.cql.schema.Catalog;
 import dev.tutti.cql.schema.Column;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.NativeType;
@@ -42,7 +42,7 @@ final class SchemaRows {
 
     private SchemaRows() {}
 
-    static Stream<Map<String, byte[]>> createKeyspaceRows(Catalog catalog) {
+    static Stream<Map<String, byte[]>> createKeyspaceRows(SchemaCatalog catalog) {
         return catalog.getKeyspaceNames().stream()
                 .map(name -> Map.of(
                         "keyspace_name", Values.ofText(name),
@@ -50,7 +50,7 @@ final class SchemaRows {
                         "replication", encodeMap(catalog.getReplication(name))));
     }
 
-    static Stream<Map<String, byte[]>> createTableRows(Catalog catalog) {
+    static Stream<Map<String, byte[]>> createTableRows(SchemaCatalog catalog) {
         return streamTables(catalog).map(table -> {
             TableOptions options = table.getMetadata().options();
             var row = new HashMap<>(TUNING_OPTIONS);
@@ -66,7 +66,7 @@ final class SchemaRows {
         });
     }
 
-    static Stream<Map<String, byte[]>> createColumnRows(Catalog catalog) {
+    static Stream<Map<String, byte[]>> createColumnRows(SchemaCatalog catalog) {
         return streamTables(catalog)
                 .flatMap(table -> table.getColumns().stream().map(column -> createColumnRow(table, column)));
     }
@@ -84,7 +84,7 @@ final class SchemaRows {
                 "type", Values.ofText(column.type().toString()));
     }
 
-    static Stream<Map<String, byte[]>> createTypeRows(Catalog catalog) {
+    static Stream<Map<String, byte[]>> createTypeRows(SchemaCatalog catalog) {
         return catalog.getKeyspaceNames().stream()
                 .flatMap(name -> catalog.getTypes(name).createGraph().sortByDependency().stream()
                         .map(type -> Map.of(
@@ -99,7 +99,7 @@ final class SchemaRows {
                 .join(items.map(Values::ofText).toList());
     }
 
-    private static Stream<Table> streamTables(Catalog catalog) {
+    private static Stream<Table> streamTables(SchemaCatalog catalog) {
         return catalog.getKeyspaceNames().stream().flatMap(name -> catalog.getTables(name).stream());
     }
 

@@ -10,7 +10,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.cql.TableSizeSource;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.Values;
 import dev.tutti.storage.TableSize;
@@ -35,7 +35,7 @@ final class SizeEstimates {
 
     private static final TableSize EMPTY = new TableSize(0, 0);
 
-    private record Computation(long startNanos, CompletableFuture<PartitionStore> content) {}
+    private record Computation(long startNanos, CompletableFuture<PartitionSource> content) {}
 
     private record Span(int firstRange, int rangeCount) {}
 
@@ -49,20 +49,20 @@ final class SizeEstimates {
     }
 
     /** Must be called on loop. The future may complete on any thread. */
-    CompletableFuture<PartitionStore> getContent(Table table, EventLoop loop) {
+    CompletableFuture<PartitionSource> getContent(Table table, EventLoop loop) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         Computation previous = latest.get();
         if (previous != null && (!previous.content().isDone() || nowNanos - previous.startNanos() < MAX_AGE_NANOS)) {
             return previous.content();
         }
-        CompletableFuture<PartitionStore> content = source.estimateTableSizes()
+        CompletableFuture<PartitionSource> content = source.estimateTableSizes()
                 .thenCompose(sizes -> Futures.callOn(
                         loop, () -> loop.submitBlocking(WorkClass.BACKGROUND, () -> createContent(table, sizes))));
         latest.set(new Computation(nowNanos, content));
         return content;
     }
 
-    private PartitionStore createContent(Table estimatesTable, List<Map<Integer, TableSize>> shardSizes) {
+    private PartitionSource createContent(Table estimatesTable, List<Map<Integer, TableSize>> shardSizes) {
         ClusterMetadata metadata = cluster.getMetadata();
         var content = new SystemTableContent(estimatesTable);
         List<Span> spans = findPrimarySpans(metadata).stream()
@@ -97,7 +97,7 @@ final class SizeEstimates {
     }
 
     private List<Span> findPrimarySpans(ClusterMetadata metadata) {
-        RangeTable<Boolean> isPrimary = metadata.getSnapshot()
+        RangeTable<Boolean> isPrimary = metadata.getCheckpoint()
                 .topology()
                 .settledRing()
                 .map(nodeIds -> nodeIds.length > 0 && nodeIds[0] == cluster.getLocalNodeId());

@@ -10,10 +10,10 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.schema.Column;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,7 +26,7 @@ import java.util.TreeMap;
  * A system table's rows in the stored row format, so that SELECT treats it like any other table. Filled by one thread,
  * then immutable.
  */
-final class SystemTableContent implements PartitionStore {
+final class SystemTableContent implements PartitionSource {
     private final Table table;
     private final List<Column> cellColumns;
     private final NavigableMap<PartitionKey, NavigableMap<byte[], byte[]>> partitions = new TreeMap<>();
@@ -76,7 +76,7 @@ final class SystemTableContent implements PartitionStore {
     }
 
     @Override
-    public void listPartitions(ListCommand command, RequestCallback<PartitionPage> callback) {
+    public void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback) {
         PartitionKey afterKey = command.afterKey();
         List<ListedPartition> listed = (afterKey == null ? partitions : partitions.tailMap(afterKey, false))
                 .keySet().stream()

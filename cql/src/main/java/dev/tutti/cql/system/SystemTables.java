@@ -16,8 +16,8 @@ import dev.tutti.cql.parser.CqlParser.CreateTableContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
-import dev.tutti.cql.schema.Catalog;
-import dev.tutti.cql.schema.PartitionStore;
+import dev.tutti.cql.schema.PartitionSource;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TableDefinition;
 import dev.tutti.cql.schema.TypeScope;
@@ -50,35 +50,35 @@ public final class SystemTables {
     private final int clientPort;
     private final SizeEstimates sizeEstimates;
     private final Map<ContentKey, CachedContent> contents = new ConcurrentHashMap<>();
-    private volatile Catalog catalog;
+    private volatile SchemaCatalog catalog;
 
     public SystemTables(ClusterService cluster, int clientPort, TableSizeSource tableSizes) {
         sizeEstimates = new SizeEstimates(cluster, tableSizes);
         this.cluster = cluster;
         this.clientPort = clientPort;
-        catalog = new Catalog(cluster.getMetadata(), TABLES);
+        catalog = new SchemaCatalog(cluster.getMetadata(), TABLES);
     }
 
     /** Returns the catalog of the latest schema that this node has. */
-    public Catalog getCatalog() {
+    public SchemaCatalog getCatalog() {
         ClusterMetadata metadata = cluster.getMetadata();
-        Catalog current = catalog;
-        if (current.getSchemaEpoch() != Catalog.getSchemaEpoch(metadata)) {
-            current = new Catalog(metadata, TABLES);
+        SchemaCatalog current = catalog;
+        if (current.getSchemaEpoch() != SchemaCatalog.getSchemaEpoch(metadata)) {
+            current = new SchemaCatalog(metadata, TABLES);
             catalog = current;
         }
         return current;
     }
 
     /** Returns table as request's client sees it. The future is complete unless the content is computed off the loop. */
-    public CompletableFuture<PartitionStore> getContent(Table table, Request request) {
+    public CompletableFuture<PartitionSource> getContent(Table table, Request request) {
         return table.getName().equals("size_estimates")
                 ? sizeEstimates.getContent(table, request.getShard().getLoop())
                 : CompletableFuture.completedFuture(
                         getMetadataContent(table, request.getSession().readRingView(table)));
     }
 
-    private PartitionStore getMetadataContent(Table table, RingView view) {
+    private PartitionSource getMetadataContent(Table table, RingView view) {
         ClusterMetadata metadata = cluster.getMetadata();
         var key = new ContentKey(
                 table.getId(), view.hasTokensPerRange(), !view.remoteNodeIds().isEmpty());

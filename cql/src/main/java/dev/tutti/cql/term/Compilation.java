@@ -4,26 +4,27 @@ import dev.tutti.cql.parser.CqlParser.IdentifierContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.schema.Catalog;
+import dev.tutti.cql.schema.SchemaCatalog;
 import dev.tutti.cql.schema.Table;
 import org.jspecify.annotations.Nullable;
 
 /** The context in which one statement is compiled: the schema, the connection's keyspace and the bind variables. */
 public final class Compilation {
-    private final Catalog catalog;
+    private final SchemaCatalog catalog;
     private final @Nullable String sessionKeyspaceName;
     private final Variables variables;
     private final CompilationBudget budget;
     private boolean usesSessionKeyspace;
 
-    public Compilation(Catalog catalog, @Nullable String sessionKeyspaceName, Variables variables, int tokenCount) {
+    public Compilation(
+            SchemaCatalog catalog, @Nullable String sessionKeyspaceName, Variables variables, int tokenCount) {
         budget = new CompilationBudget(tokenCount);
         this.catalog = catalog;
         this.sessionKeyspaceName = sessionKeyspaceName;
         this.variables = variables;
     }
 
-    public Catalog getCatalog() {
+    public SchemaCatalog getCatalog() {
         return catalog;
     }
 

@@ -1,7 +1,7 @@
 package dev.tutti.cql.write;
 
 import dev.tutti.cluster.metadata.ColumnKind;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.PartitionKey;
@@ -67,7 +67,7 @@ public final class ModificationPlan implements Plan {
         batchDescription = BatchPlan.DESCRIPTION + " " + table;
         List<Integer> columnIds =
                 operations.stream().map(operation -> operation.column().id()).toList();
-        access = new TableAccess(table, Right.WRITE, columnIds, !verb.equals("DELETE"));
+        access = new TableAccess(table, Permission.WRITE, columnIds, !verb.equals("DELETE"));
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
         exactClustering = new ExactClustering(table);

@@ -40,23 +40,23 @@ class RowDigestTest {
     }
 
     /** Adds two results, each with only the range tombstone on its side of the boundary, as TombstoneWindow selects. */
-    private static RowDigest computeDigest(long nowSeconds, long firstStamp, long secondStamp) {
+    private static RowDigest computeDigest(long nowSeconds, long firstHlcTime, long secondHlcTime) {
         byte[] firstKey = RowKeys.createRegularKey(new byte[] {1});
         byte[] boundary = RowKeys.createRegularKey(new byte[] {2});
         var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
         var digest = new RowDigest(null);
-        digest.addRows(command, encodeRangeTombstone(firstKey, firstStamp));
-        digest.addRows(command.resumeAt(boundary, Integer.MAX_VALUE), encodeRangeTombstone(boundary, secondStamp));
+        digest.addRows(command, encodeRangeTombstone(firstKey, firstHlcTime));
+        digest.addRows(command.resumeAt(boundary, Integer.MAX_VALUE), encodeRangeTombstone(boundary, secondHlcTime));
         return digest;
     }
 
-    private static byte[] encodeRangeTombstone(byte[] prefix, long stamp) {
+    private static byte[] encodeRangeTombstone(byte[] prefix, long hlcTime) {
         var writer = new RowListWriter();
         writer.beginRow(RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(prefix)));
-        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, stamp);
+        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, hlcTime);
         writer.endRow();
         var mutation = new Mutation(KEY, writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+        mutation.assignHlcTime(hlcTime);
         return mutation.rows();
     }
 }

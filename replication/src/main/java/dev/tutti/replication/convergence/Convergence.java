@@ -10,13 +10,13 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One shard's anti-entropy state, as the request path sees it. Confined to the shard's event loop, on which all futures
- * complete. Methods that take a range run in constant time without allocating. Stamps are in microseconds.
+ * complete. Methods that take a range run in constant time without allocating. HLC times are in microseconds.
  */
 public interface Convergence {
-    /** The watermark of a range about which nothing is known. It is below every stamp. */
+    /** The watermark of a range about which nothing is known. It is below every HLC time. */
     long NO_WATERMARK = 0;
 
-    /** Starts rounds. The future completes once the disk has been checked against the reachable witnesses. */
+    /** Starts rounds. The future completes once the disk has been checked against the reachable observers. */
     CompletableFuture<Void> start();
 
     /** Starts no further work, and persists nothing more. Call it before storage is closed. */
@@ -28,30 +28,30 @@ public interface Convergence {
      */
     CompletableFuture<Void> waitUntilReadable();
 
-    /** Adopts the shard's current metadata. Call it in the task that publishes the metadata to the request path. */
+    /** Applies the shard's current metadata. Call it in the task that publishes the metadata to the request path. */
     void onMetadataChanged();
 
-    /** Returns the stamp at or below which the replica must refuse live writes and hints. It never decreases. */
-    long getSeal();
+    /** Returns the HLC time at or below which the replica must refuse live writes and hints. It never decreases. */
+    long getClosedTimestamp();
 
     /** Returns the timestamp at or below which writes must be refused, since an earlier grace period purged it. */
     long getTimestampFloor(int tableId);
 
     /**
-     * Records a live write or hint, in the task that checked it against {@link #getSeal} and handed it to storage.
-     * Recording a write twice, or on only some replicas, is safe: it costs a scan.
+     * Records a live write or hint, in the task that checked it against {@link #getClosedTimestamp} and handed it to
+     * storage. Recording a write twice, or on only some replicas, is safe: it costs a scan.
      *
      * @param hash the same on every replica that admits the write
      */
-    void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash);
+    void recordAdmittedWrite(int keyspaceId, int range, long hlcTime, long hash);
 
     /** Records that an admitted write did not become durable, in the task that learns of the failure. */
-    void recordLostWrite(int keyspaceId, int range, long stamp);
+    void recordLostWrite(int keyspaceId, int range, long hlcTime);
 
     /**
      * Returns false until a new or rebuilding copy has discarded its old atoms. One of those could supersede a part of
      * a write admitted meanwhile, and the discard would then leave only the rest of that write. After a restart, it is
-     * also false until the marker or the peers have shown that the seal is not that of an old disk.
+     * also false until the marker or the peers have shown that the closed timestamp is not that of an old disk.
      */
     boolean canAdmitWrites(int keyspaceId, int range);
 
@@ -71,11 +71,11 @@ public interface Convergence {
      * takes one round trip and is awaited for a few ticks at most. A request that was not ready is worth checking again
      * then.
      */
-    CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range);
+    CompletableFuture<Void> waitUntilBootstrapStarts(int keyspaceId, int range);
 
     /**
-     * Returns a stamp such that every replica of the range has every atom at or below it, or one that supersedes it;
-     * {@link #NO_WATERMARK} if this shard does not replicate the range.
+     * Returns an HLC time such that every replica of the range has every atom at or below it, or one that supersedes
+     * it; {@link #NO_WATERMARK} if this shard does not replicate the range.
      */
     long getRangeWatermark(int keyspaceId, int range);
 

@@ -1,7 +1,7 @@
 package dev.tutti.replication.convergence;
 
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
-import dev.tutti.replication.convergence.round.Sealer;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.storage.StateResharder;
 import java.util.BitSet;
@@ -15,10 +15,10 @@ public final class ConvergenceResharder implements StateResharder {
     @Override
     public SortedMap<String, byte[]> createState(OldShards oldShards, int shard, BitSet ranges) {
         var state = new ReshardedState(oldShards.states());
-        state.adoptReplicas(ranges);
-        state.adoptWitnesses();
-        Sealer.adoptSeals(state);
-        RollbackDetector.adoptHistory(state, shard, oldShards.logPosition());
+        state.importReplicas(ranges);
+        state.importObservedPositions();
+        ClosedTimestampPublisher.importClosedTimestamps(state);
+        RollbackDetector.importHistory(state, shard, oldShards.logPosition());
         return state.getValues();
     }
 }

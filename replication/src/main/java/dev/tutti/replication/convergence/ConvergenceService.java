@@ -16,21 +16,21 @@ import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.pull.TransferProgress;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.Discarder;
-import dev.tutti.replication.convergence.recovery.MarkerChecks.UncheckedNode;
+import dev.tutti.replication.convergence.recovery.DiskMarkerChecks.UncheckedNode;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
-import dev.tutti.replication.convergence.recovery.RackWitnesses;
+import dev.tutti.replication.convergence.recovery.RackObservers;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
 import dev.tutti.replication.convergence.round.RoundResponder;
 import dev.tutti.replication.convergence.round.RoundRunner;
 import dev.tutti.replication.convergence.round.RoundRunner.Pace;
-import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
@@ -49,8 +49,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Wires one shard's anti-entropy together and drives it. Each tick seals, persists and starts the rounds that are due;
- * each finished round or transfer starts whatever waited for it. See docs/internals/anti-entropy.md.
+ * Wires one shard's anti-entropy together and drives it. Each tick closes a timestamp, persists and starts the rounds
+ * that are due; each finished round or transfer starts whatever waited for it. See docs/internals/anti-entropy.md.
  */
 public final class ConvergenceService implements Convergence {
     private final ConvergenceContext context;
@@ -58,9 +58,9 @@ public final class ConvergenceService implements Convergence {
     private final ReplicaTable table;
     private final RollbackDetector rollbacks;
     private final NodeDisk disk;
-    private final RackWitnesses rackWitnesses;
+    private final RackObservers rackObservers;
     private final PurgeRules purgeRules;
-    private final Sealer sealer;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
 
     private final RoundRunner rounds;
     private final PullScheduler pulls;
@@ -76,7 +76,7 @@ public final class ConvergenceService implements Convergence {
     private boolean isStarted;
     private boolean isStopped;
 
-    private long lastAdmittedStamp;
+    private long lastAdmittedHlcTime;
 
     /** @param metadataView returns the epoch that the shard's request path uses */
     public ConvergenceService(
@@ -99,23 +99,29 @@ public final class ConvergenceService implements Convergence {
         rollbacks = new RollbackDetector(context, table, store, disk);
 
         purgeRules = new PurgeRules(context, table);
-        sealer = new Sealer(context, table, store, purgeRules);
-        rackWitnesses = new RackWitnesses(context, table, store, sealer, rollbacks);
+        closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
+        rackObservers = new RackObservers(context, table, store, closedTimestampPublisher, rollbacks);
         waiters = new ProgressWaiters(context, table);
         rounds = new RoundRunner(
-                context, table, store, sealer, rollbacks, waiters::isRepairRequested, this::requestProgress);
+                context,
+                table,
+                store,
+                closedTimestampPublisher,
+                rollbacks,
+                waiters::isRepairRequested,
+                this::requestProgress);
         var pullFactory = new Pull.Factory(context, table, store);
-        pulls = new PullScheduler(context, pullFactory, sealer, purgeRules, this::requestProgress);
-        discarder = new Discarder(context, table, store, sealer, this::requestProgress);
+        pulls = new PullScheduler(context, pullFactory, closedTimestampPublisher, purgeRules, this::requestProgress);
+        discarder = new Discarder(context, table, store, closedTimestampPublisher, this::requestProgress);
         partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         auditor = new Auditor(context, table, pullFactory);
-        updater = new ReplicaUpdater(context, table, sealer, discarder, pulls, readiness, waiters);
-        responderContext = new ResponderContext(context, table, sealer, purgeRules, rollbacks);
+        updater = new ReplicaUpdater(context, table, closedTimestampPublisher, discarder, pulls, readiness, waiters);
+        responderContext = new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks);
         pullResponder = new PullResponder(responderContext);
 
-        table.update(sealer.getDurableSeal(), store::restoreKeyspace);
-        store.restoreWitnesses(table);
+        table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace);
+        store.restoreObservedPositions(table);
     }
 
     @Override
@@ -133,14 +139,14 @@ public final class ConvergenceService implements Convergence {
                     pullResponder.start();
                     partitionRepairer.start();
                     discarder.start();
-                    return CompletableFuture.allOf(rounds.runAllRounds(), rackWitnesses.start());
+                    return CompletableFuture.allOf(rounds.runAllRounds(), rackObservers.start());
                 })
                 .thenCompose(_ -> {
                     publishUncheckedNodes();
                     return disk.awaitFirstContacts();
                 })
-                .thenComposeAsync(_ -> sealAndPersist(), context.loop())
-                .thenCompose(_ -> rounds.runRoundsForUnsafeSeals())
+                .thenComposeAsync(_ -> closeAndPersist(), context.loop())
+                .thenCompose(_ -> rounds.runRoundsForUnsafeClosedTimestamps())
                 .thenRun(() -> {
                     isStarted = true;
                     if (!isStopped) {
@@ -167,8 +173,8 @@ public final class ConvergenceService implements Convergence {
     @Override
     public void onMetadataChanged() {
         purgeRules.onMetadataChanged();
-        rackWitnesses.onMetadataChanged();
-        if (table.update(sealer.getDurableSeal(), store::restoreKeyspace) && !isStopped) {
+        rackObservers.onMetadataChanged();
+        if (table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace) && !isStopped) {
             // The log must record a range before the first write to it, or a restart could overlook its data.
             context.requireSuccessUnlessClosed(store.saveReplicas(table));
         }
@@ -177,8 +183,8 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public long getSeal() {
-        return sealer.getSeal();
+    public long getClosedTimestamp() {
+        return closedTimestampPublisher.getClosedTimestamp();
     }
 
     @Override
@@ -187,17 +193,17 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public void recordAdmittedWrite(int keyspaceId, int range, long stamp, long hash) {
+    public void recordAdmittedWrite(int keyspaceId, int range, long hlcTime, long hash) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
         if (keyspace == null || (!keyspace.isReady(range) && keyspace.getReplica(range) == null)) {
             return;
         }
-        keyspace.sums.add(keyspace.getSlot(range), stamp, hash);
-        lastAdmittedStamp = stamp;
+        keyspace.sums.add(keyspace.getSlot(range), hlcTime, hash);
+        lastAdmittedHlcTime = hlcTime;
     }
 
     @Override
-    public void recordLostWrite(int keyspaceId, int range, long stamp) {
+    public void recordLostWrite(int keyspaceId, int range, long hlcTime) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
         if (replica != null) {
             replica.recordLostWrite(context.getRandom());
@@ -215,7 +221,7 @@ public final class ConvergenceService implements Convergence {
             return true;
         }
         RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica != null && !replica.isDiscarding() && replica.hasSafeSeal();
+        return replica != null && !replica.isDiscarding() && replica.hasSafeClosedTimestamp();
     }
 
     @Override
@@ -227,8 +233,8 @@ public final class ConvergenceService implements Convergence {
         return isStarted
                 && replica != null
                 && replica.getPhase() != Phase.REBUILDING
-                && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedCopy())
-                && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeSeal());
+                && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedReplica())
+                && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeClosedTimestamp());
     }
 
     @Override
@@ -243,8 +249,8 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range) {
-        return discarder.waitUntilFillStarts(keyspaceId, range);
+    public CompletableFuture<Void> waitUntilBootstrapStarts(int keyspaceId, int range) {
+        return discarder.waitUntilBootstrapStarts(keyspaceId, range);
     }
 
     @Override
@@ -291,7 +297,7 @@ public final class ConvergenceService implements Convergence {
                         replica,
                         context.rpc().getLocalEndpoint(),
                         context.cluster().getLocalNodeId(),
-                        sealer.getSeal());
+                        closedTimestampPublisher.getClosedTimestamp());
     }
 
     @Override
@@ -302,7 +308,7 @@ public final class ConvergenceService implements Convergence {
 
     @Override
     public void requestPull(int keyspaceId, int range, Endpoint source) {
-        Link link = table.getLink(RangeReplica.createId(keyspaceId, range), source);
+        ReplicaLink link = table.getLink(RangeReplica.createId(keyspaceId, range), source);
         if (link != null) {
             link.requirePull();
             table.getChangedReplicas().add(link.replica);
@@ -347,27 +353,27 @@ public final class ConvergenceService implements Convergence {
         return keyspace != null && keyspace.isReady(range);
     }
 
-    private void requestRound(Peer peer) {
+    private void requestRound(PeerShard peer) {
         peer.requestRound();
         scheduleRequestedRounds();
     }
 
     private void runTick() {
         context.requireSuccessUnlessClosed(updater.updateWaitingReplicas()
-                .thenCompose(_ -> context.callInBackground("seal", this::sealAndPersist))
+                .thenCompose(_ -> context.callInBackground("seal", this::closeAndPersist))
                 .thenRun(() -> context.loop().executeBackground("convergence tick", this::finishTick)));
     }
 
     /** All its records share one log sync. */
-    private CompletableFuture<Void> sealAndPersist() {
+    private CompletableFuture<Void> closeAndPersist() {
         if (isStopped) {
             return CompletableFuture.completedFuture(null);
         }
         return CompletableFuture.allOf(
-                sealer.advance(),
+                closedTimestampPublisher.advance(),
                 rollbacks.recordUptime(),
-                rollbacks.recordConfirmation(sealer.getSeal()),
-                rackWitnesses.saveEntries(),
+                rollbacks.recordConfirmation(closedTimestampPublisher.getClosedTimestamp()),
+                rackObservers.saveEntries(),
                 store.saveReplicas(table));
     }
 
@@ -377,18 +383,18 @@ public final class ConvergenceService implements Convergence {
         }
         context.loop().schedule(context.settings().getTickNanos(), this::runTick);
         rounds.startDueRounds(choosePace());
-        rackWitnesses.onTick();
+        rackObservers.onTick();
         publishUncheckedNodes();
         rollbacks.startEpochConfirmationIfNeeded();
         waiters.completeWaiters();
-        readiness.reportFills();
+        readiness.reportBootstraps();
         discarder.quarantineUnreadableFilesIfRebuilt();
         discarder.releaseQuarantinedFilesIfNeeded();
-        pulls.getFillProgress()
+        pulls.getBootstrapProgress()
                 .updateProgress(
                         table,
                         ConvergenceService::countMissingSnapshots,
-                        this::hasUnfilledReplica,
+                        this::hasPendingBootstrap,
                         context.getNowNanos());
         pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, _ -> false, context.getNowNanos());
         if (context.settings().isEnabled()) {
@@ -402,11 +408,11 @@ public final class ConvergenceService implements Convergence {
                 : keyspace.countReplicas(state -> state.getStep() != Step.ROUNDS);
     }
 
-    private boolean hasUnfilledReplica(int keyspaceId) {
+    private boolean hasPendingBootstrap(int keyspaceId) {
         KeyspaceMetadata keyspace = context.getMetadata().getKeyspace(keyspaceId);
         return keyspace != null
                 && keyspace.replicaSets().getRuns().stream()
-                        .anyMatch(run -> run.value().unfilled().length > 0);
+                        .anyMatch(run -> run.value().pendingBootstrap().length > 0);
     }
 
     private int countBacklogs(KeyspaceReplicas keyspace) {
@@ -420,20 +426,21 @@ public final class ConvergenceService implements Convergence {
         if (waiters.isRepairAwaitedAnywhere() || updater.getLag().needsUrgentRounds()) {
             return Pace.URGENT;
         }
-        return lastAdmittedStamp >= sealer.getLagStamp() ? Pace.ACTIVE : Pace.IDLE;
+        return lastAdmittedHlcTime >= closedTimestampPublisher.getLagHlcTime() ? Pace.ACTIVE : Pace.IDLE;
     }
 
     /** Once its peers have confirmed or rebuilt every range, the shard needs no further check of the marker. */
     private void publishUncheckedNodes() {
         boolean isConfirmed = !table.getReplicas().isEmpty()
-                && table.countReplicas(state -> state != ReplicaState.READY && state.getPhase() != Phase.FILLING) == 0;
+                && table.countReplicas(state -> state != ReplicaState.READY && state.getPhase() != Phase.BOOTSTRAPPING)
+                        == 0;
         List<UncheckedNode> nodes = isConfirmed
                 ? List.of()
                 : Stream.concat(
                                 table.getPeers().stream()
                                         .filter(peer -> !peer.hasCheckedDisk() && !peer.isDeclaredDead())
                                         .map(peer -> new UncheckedNode(peer.nodeId, peer.endpoint.address())),
-                                rackWitnesses.streamUncheckedNodes())
+                                rackObservers.streamUncheckedNodes())
                         .distinct()
                         .toList();
         disk.getMarkerChecks()

@@ -8,10 +8,11 @@ import java.util.concurrent.TimeUnit;
  * The settings of anti-entropy. All nodes of a cluster should use the same tickInterval.
  *
  * @param isEnabled if false, rows are pulled only for ranges that are not ready, for moves, for reads and on command
- * @param tickInterval the period of seals, and the span of stamps that share a sum. Rounds with a peer run every tick
- *     while a range waits for them, every second tick under writes, and every sixth tick otherwise.
- * @param sealMargin how far the seal trails the clock, and so the longest that a write or hint may be in flight
- * @param maxClockOffset how far a write's stamp may be ahead of a replica's clock
+ * @param tickInterval the period of closed timestamps, and the span of HLC times that share a sum. Rounds with a peer
+ *     run every tick while a range waits for them, every second tick under writes, and every sixth tick otherwise.
+ * @param sealMargin how far the closed timestamp trails the clock, and so the longest that a write or hint may be in
+ *     flight
+ * @param maxClockOffset how far a write's HLC time may be ahead of a replica's clock
  * @param auditPeriod the time in which the audit compares all data once
  */
 public record ConvergenceSettings(
@@ -33,10 +34,10 @@ public record ConvergenceSettings(
     private static final int LAG_TICKS = 20;
     private static final int STEP_RANGE_COUNT = 128;
     private static final int MAX_STEP_COUNT = 32;
-    private static final int FILL_START_STEP_FACTOR = 8;
+    private static final int BOOTSTRAP_START_STEP_FACTOR = 8;
     private static final int PEER_PULL_TIMEOUT_TICKS = 6;
     private static final int CONFIRMATION_TICKS = 6;
-    private static final int VOUCHER_WINDOW_TICKS = 10;
+    private static final int ATTESTER_WINDOW_TICKS = 10;
 
     public ConvergenceSettings {
         if (tickInterval.toMillis() < 1 || !auditPeriod.isPositive() || sealMargin.compareTo(maxClockOffset) <= 0) {
@@ -64,7 +65,7 @@ public record ConvergenceSettings(
         return new ConvergenceSettings(newIsEnabled, tickInterval, sealMargin, maxClockOffset, auditPeriod, transfer);
     }
 
-    /** Returns these settings with a seal margin that exceeds the offset by as much as before. */
+    /** Returns these settings with a closed timestamp margin that exceeds the offset by as much as before. */
     public ConvergenceSettings withMaxClockOffset(Duration newOffset) {
         Duration newMargin = sealMargin.minus(maxClockOffset).plus(newOffset);
         return new ConvergenceSettings(isEnabled, tickInterval, newMargin, newOffset, auditPeriod, transfer);
@@ -79,11 +80,11 @@ public record ConvergenceSettings(
     }
 
     /**
-     * Returns the size of a step while requests wait for a fill to start. On a busy host, each step waits far longer
-     * for its turn than it runs.
+     * Returns the size of a step while requests wait for a bootstrap to start. On a busy host, each step waits far
+     * longer for its turn than it runs.
      */
-    public int getFillStartRangeCount() {
-        return FILL_START_STEP_FACTOR * transfer.maxRangeCount();
+    public int getBootstrapStartRangeCount() {
+        return BOOTSTRAP_START_STEP_FACTOR * transfer.maxRangeCount();
     }
 
     public long getTickNanos() {
@@ -94,7 +95,7 @@ public record ConvergenceSettings(
         return TimeUnit.MICROSECONDS.convert(tickInterval);
     }
 
-    public long getSealMarginMicros() {
+    public long getClosedTimestampMarginMicros() {
         return TimeUnit.MICROSECONDS.convert(sealMargin);
     }
 
@@ -119,12 +120,12 @@ public record ConvergenceSettings(
         return sealMargin.plus(maxClockOffset).toNanos() + CONFIRMATION_TICKS * getTickNanos();
     }
 
-    /** Returns for how long a disk may have run after the last position that a peer has, for that peer to vouch. */
-    public long getVoucherWindowMillis() {
-        return VOUCHER_WINDOW_TICKS * tickInterval.toMillis();
+    /** Returns for how long a disk may have run after the last position that a peer has, for that peer to attest. */
+    public long getAttesterWindowMillis() {
+        return ATTESTER_WINDOW_TICKS * tickInterval.toMillis();
     }
 
-    /** Returns how far behind the seal a pair's progress must be to count as a backlog. */
+    /** Returns how far behind the closed timestamp a pair's progress must be to count as a backlog. */
     public long getLagThresholdMicros() {
         return LAG_TICKS * getTickMicros();
     }

@@ -10,7 +10,7 @@ import java.util.List;
  * @param minWatermarkMicros the lowest range watermark as a wall time, or the present if rangeCount is zero
  * @param watermarkLagMillis the age of minWatermarkMicros
  * @param laggingPeers the peers that hold watermarks, and so tombstone purging, back
- * @param moves the fills and rebuilds
+ * @param moves the bootstraps and rebuilds
  * @param catchUps the pulls of what this shard missed during an absence
  */
 public record ConvergenceStatus(
@@ -34,7 +34,7 @@ public record ConvergenceStatus(
     public record UnavailableRanges(int keyspaceId, BitSet unreadable, BitSet unwritable) {}
 
     /**
-     * The progress of fills and rebuilds, or of a catch-up, in one keyspace.
+     * The progress of bootstraps and rebuilds, or of a catch-up, in one keyspace.
      *
      * @param remainingSeconds an estimate, or -1 before the first range has completed and after the last
      * @param idleSeconds the time since the last range or byte arrived

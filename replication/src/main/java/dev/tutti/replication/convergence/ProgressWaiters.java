@@ -2,7 +2,7 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.replication.convergence.recovery.ReadinessRules;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
@@ -81,8 +81,8 @@ final class ProgressWaiters {
     }
 
     private void completeRepairWaiter(Waiter waiter) {
-        long requiredStamp = context.sealClock().getStampBound(waiter.startNanos());
-        if (table.getMinDurableWatermark() >= requiredStamp
+        long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(waiter.startNanos());
+        if (table.getMinDurableWatermark() >= requiredHlcTime
                 && table.countReplicas(state -> state != ReplicaState.READY) == 0) {
             waiter.future().complete(null);
             return;
@@ -92,7 +92,7 @@ final class ProgressWaiters {
         if (nowNanos - waiter.startNanos() < timeoutNanos) {
             return;
         }
-        for (Peer peer : table.getPeers()) {
+        for (PeerShard peer : table.getPeers()) {
             if (!peer.isReachable() && nowNanos - peer.getReachabilityChangeNanos() >= timeoutNanos) {
                 failWaiter(waiter, "replica " + peer.endpoint + " is unreachable: " + peer.getLastFailure());
             }
@@ -106,7 +106,7 @@ final class ProgressWaiters {
     }
 
     private void completeMajorityWaiter(MajorityWaiter waiter) {
-        long requiredStamp = context.sealClock().getStampBound(waiter.startNanos());
+        long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(waiter.startNanos());
         int range = waiter.ranges().nextSetBit(0);
         for (; range >= 0; range = waiter.ranges().nextSetBit(range)) {
             RangeReplica replica = table.getReplica(waiter.keyspaceId(), range);
@@ -114,7 +114,7 @@ final class ProgressWaiters {
                 waiter.future().completeExceptionally(new TransferException("range " + range + " has moved away"));
                 return;
             }
-            if (!ReadinessRules.hasPulledMajority(replica, context.cluster().getLocalNodeId(), requiredStamp)) {
+            if (!ReadinessRules.hasPulledMajority(replica, context.cluster().getLocalNodeId(), requiredHlcTime)) {
                 break;
             }
             waiter.ranges().clear(range);
@@ -133,10 +133,10 @@ final class ProgressWaiters {
         waiter.future().completeExceptionally(new TransferException(reason));
     }
 
-    /** A vouched replica waits for its confirmation only while that can come. */
+    /** A provisional replica waits for its confirmation only while that can come. */
     private boolean isAwaitingPeers(ReplicaState state) {
-        return state == ReplicaState.VOUCHED
-                ? table.getPeers().stream().allMatch(Peer::isReachable)
+        return state == ReplicaState.PROVISIONAL
+                ? table.getPeers().stream().allMatch(PeerShard::isReachable)
                 : state == ReplicaState.UNCONFIRMED || state.getPhase() == Phase.REBUILDING;
     }
 

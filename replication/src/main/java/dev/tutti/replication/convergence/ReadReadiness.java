@@ -5,9 +5,9 @@ public enum ReadReadiness {
     /** The replica has every write that it ever acknowledged. */
     READY,
     /**
-     * The replica restarted and has not pulled from every other replica, but the marker or a trusted voucher speaks for its
-     * disk. Use it only when the consistency level cannot be met otherwise.
+     * The replica restarted and has not pulled from every other replica, but the marker or a trusted attester speaks
+     * for its disk. Use it only when the consistency level cannot be met otherwise.
      */
-    VOUCHED,
+    PROVISIONAL,
     NOT_READY
 }

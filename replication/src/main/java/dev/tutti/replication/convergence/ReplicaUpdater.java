@@ -3,7 +3,7 @@ package dev.tutti.replication.convergence;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
-import dev.tutti.replication.convergence.round.Sealer;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaQueue;
@@ -23,7 +23,7 @@ final class ReplicaUpdater {
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
-    private final Sealer sealer;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
     private final Discarder discarder;
     private final PullScheduler pulls;
     private final ReadinessTracker readiness;
@@ -37,14 +37,14 @@ final class ReplicaUpdater {
     ReplicaUpdater(
             ConvergenceContext context,
             ReplicaTable table,
-            Sealer sealer,
+            ClosedTimestampPublisher closedTimestampPublisher,
             Discarder discarder,
             PullScheduler pulls,
             ReadinessTracker readiness,
             ProgressWaiters waiters) {
         this.context = context;
         this.table = table;
-        this.sealer = sealer;
+        this.closedTimestampPublisher = closedTimestampPublisher;
         this.discarder = discarder;
         this.pulls = pulls;
         this.readiness = readiness;
@@ -75,7 +75,9 @@ final class ReplicaUpdater {
     /** Completes once the replicas that lag or wait have been updated. */
     CompletableFuture<Void> updateWaitingReplicas() {
         var replicas = new ArrayList<RangeReplica>();
-        table.getKeyspaces().forEach(keyspace -> replicas.addAll(keyspace.listWaitingOrLagging(sealer.getLagStamp())));
+        table.getKeyspaces()
+                .forEach(keyspace ->
+                        replicas.addAll(keyspace.listWaitingOrLagging(closedTimestampPublisher.getLagHlcTime())));
         var completion = new CompletableFuture<Void>();
         updateWaitingReplicas(replicas, 0, new LagTally(), completion);
         return completion;
@@ -95,7 +97,8 @@ final class ReplicaUpdater {
             updateReplicas(step);
             for (RangeReplica replica : step) {
                 if (!replica.isRetired()) {
-                    tally.addReplica(replica, sealer.getLagStamp(), readiness.isUnfilled(replica));
+                    tally.addReplica(
+                            replica, closedTimestampPublisher.getLagHlcTime(), readiness.needsBootstrap(replica));
                 }
             }
             updateWaitingReplicas(replicas, end, tally, completion);
@@ -143,10 +146,10 @@ final class ReplicaUpdater {
                 continue;
             }
             if (!readiness.mayBeInObsoleteReplicaSet(replica)) {
-                replica.advanceWatermarks(sealer.getDurableSeal());
+                replica.advanceWatermarks(closedTimestampPublisher.getDurableClosedTimestamp());
             }
-            boolean isPending = replica.hasPendingWork() || readiness.isUnfilled(replica);
-            // Without peers no round changes the replica, and its watermark follows the seal.
+            boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);
+            // Without peers no round changes the replica, and its watermark follows the closed timestamp.
             replica.setWaiting(isPending || replica.getLinks().isEmpty());
             if (isPending) {
                 discarder.offerReplica(replica);

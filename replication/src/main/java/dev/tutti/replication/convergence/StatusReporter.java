@@ -8,7 +8,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.Move;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnavailableRanges;
 import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
 import dev.tutti.replication.convergence.pull.PullScheduler;
-import dev.tutti.replication.convergence.recovery.MarkerChecks;
+import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.ReadinessRules;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
@@ -29,12 +29,12 @@ record StatusReporter(
         ConvergenceContext context,
         ReplicaTable table,
         PullScheduler pulls,
-        MarkerChecks markerChecks,
+        DiskMarkerChecks markerChecks,
         ReadinessTracker readiness) {
     ConvergenceStatus createStatus(LagTally lag, Counters counters) {
         // A node that has reached no peer since its start has no cluster time, and would report a lag of zero.
-        long nowMicros = context.sealClock().isSet()
-                ? context.sealClock().getMicros()
+        long nowMicros = context.closedTimestampClock().isSet()
+                ? context.closedTimestampClock().getMicros()
                 : context.loop().getClock().getWallMicros();
         long minWatermark = table.getReplicas().isEmpty() ? nowMicros : table.getMinDurableWatermark();
         var unreadyRanges = new ArrayList<UnreadyRanges>();
@@ -44,7 +44,7 @@ record StatusReporter(
             KeyspaceReplicas keyspace = table.getKeyspace(definition.id());
             if (keyspace != null) {
                 unreadyRanges.addAll(listUnreadyRanges(keyspace, definition.name(), lag));
-                pulls.getFillProgress()
+                pulls.getBootstrapProgress()
                         .describeProgress(definition.id(), definition.name(), context.getNowNanos())
                         .ifPresent(moves::add);
                 pulls.getCatchUpProgress()
@@ -56,7 +56,7 @@ record StatusReporter(
                 table.getReplicas().size(),
                 minWatermark == Convergence.NO_WATERMARK
                         ? minWatermark
-                        : context.sealClock().toWallMicros(minWatermark),
+                        : context.closedTimestampClock().toWallMicros(minWatermark),
                 table.getKeyspaces().stream()
                         .mapToLong(keyspace -> computeLagMillis(keyspace, nowMicros))
                         .max()
@@ -88,29 +88,29 @@ record StatusReporter(
         return computeLagMillis(minWatermark, context.getMetadata().getTables(keyspace.keyspaceId), nowMicros);
     }
 
-    private long computeLagMillis(long stamp, long nowMicros) {
-        return computeLagMillis(stamp, context.getMetadata().getTables(), nowMicros);
+    private long computeLagMillis(long hlcTime, long nowMicros) {
+        return computeLagMillis(hlcTime, context.getMetadata().getTables(), nowMicros);
     }
 
     /** A range that has no watermark yet lags since the first of its tables was created. */
-    private long computeLagMillis(long stamp, List<TableMetadata> tables, long nowMicros) {
+    private long computeLagMillis(long hlcTime, List<TableMetadata> tables, long nowMicros) {
         long firstTableMicros = tables.stream()
                 .mapToLong(definition -> definition.gracePolicy().creationMicros()
-                        - context.sealClock().getLagMicros())
+                        - context.closedTimestampClock().getLagMicros())
                 .min()
                 .orElse(nowMicros);
-        return TimeUnit.MICROSECONDS.toMillis(Math.max(0, nowMicros - Math.max(stamp, firstTableMicros)));
+        return TimeUnit.MICROSECONDS.toMillis(Math.max(0, nowMicros - Math.max(hlcTime, firstTableMicros)));
     }
 
     private List<LaggingPeer> listLaggingPeers(LagTally lag, long nowMicros) {
         var laggingPeers = new ArrayList<LaggingPeer>();
-        lag.getWatermarksByPeer().forEach((peer, stamps) -> {
-            if (computeLagMillis(stamps.getMin(), nowMicros) > getMinLagMillis()) {
+        lag.getWatermarksByPeer().forEach((peer, hlcTimes) -> {
+            if (computeLagMillis(hlcTimes.getMin(), nowMicros) > getMinLagMillis()) {
                 laggingPeers.add(new LaggingPeer(
                         peer.endpoint.address(),
                         peer.endpoint.shard(),
-                        (int) stamps.getCount(),
-                        computeLagMillis(stamps.getMin(), nowMicros),
+                        (int) hlcTimes.getCount(),
+                        computeLagMillis(hlcTimes.getMin(), nowMicros),
                         peer.getLastFailure()));
             }
         });
@@ -125,7 +125,7 @@ record StatusReporter(
                     .set(
                             replica.range,
                             replica.getPhase() == Phase.REBUILDING
-                                    || (replica.getPhase() == Phase.WHOLE && !replica.hasSafeSeal()));
+                                    || (replica.getPhase() == Phase.WHOLE && !replica.hasSafeClosedTimestamp()));
         }
         return ranges;
     }
@@ -141,7 +141,7 @@ record StatusReporter(
             int count = keyspace.countReplicas(state::equals);
             if (count > 0
                     && state != ReplicaState.READY
-                    && (state.getPhase() != Phase.FILLING || state.getStep() == Step.DISCARD)) {
+                    && (state.getPhase() != Phase.BOOTSTRAPPING || state.getStep() == Step.DISCARD)) {
                 keyspace.streamUnreadyReplicas(state)
                         .filter(replica ->
                                 replica.getState() == state && replica.getReadReadiness() != ReadReadiness.READY)
@@ -158,13 +158,13 @@ record StatusReporter(
     private String describeUnreadiness(RangeReplica replica, LagTally lag) {
         String reason = switch (replica.getState()) {
             case UNCONFIRMED -> "restarted, and neither the marker nor all other replicas have confirmed the disk yet";
-            case VOUCHED ->
-                replica.getReadReadiness() == ReadReadiness.VOUCHED
+            case PROVISIONAL ->
+                replica.getReadReadiness() == ReadReadiness.PROVISIONAL
                         ? "restarted with a proven disk, so they answer when a quorum needs them"
                         : "restarted, and the marker counts once the disk is checked by "
                                 + String.join(", ", markerChecks.listAwaitedAddresses())
                                 + " (stop a node whose start hangs)";
-            case FILL_DISCARDING -> "discarding obsolete data before a fill";
+            case BOOTSTRAP_DISCARDING -> "discarding obsolete data before a fill";
             default ->
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
                         + replica.getRebuildCause();

@@ -33,7 +33,7 @@ import java.util.stream.Collectors;
 public final class HintService {
     record HintBatch(List<Mutation> hints) {}
 
-    /** @param appliedCount the hints that are durable; the replica refused the others, usually as sealed */
+    /** @param appliedCount the hints that are durable; the replica refused the others, usually as closed */
     record HintReceipt(int appliedCount) {}
 
     private static final RpcMethod<HintBatch, HintReceipt> DELIVER =
@@ -42,14 +42,16 @@ public final class HintService {
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long DELIVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Lets a delivery outlast two attempts that time out, however short the seal margin is. */
+    /** Lets a delivery outlast two attempts that time out, however short the closed timestamp margin is. */
     private static final long MIN_OUTAGE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     private final ShardContext shard;
     private final Replica replica;
     private final long maxStoredBytes;
 
-    /** After an outage this long, the replica has sealed the oldest hints out; see journal/design/hints.md. */
+    /**
+     * After an outage this long, the replica has closed the HLC times of the oldest hints; see journal/design/hints.md.
+     */
     private final long maxOutageNanos;
 
     private final Map<Endpoint, Delivery> deliveries = new HashMap<>();

@@ -24,8 +24,8 @@ final class RecentWrites {
     private final long[] latestSequences = new long[CAPACITY];
 
     private final long[] previousSequences = new long[CAPACITY];
-    private final long[] minStamps = new long[CAPACITY];
-    private final long[] maxStamps = new long[CAPACITY];
+    private final long[] minHlcTimes = new long[CAPACITY];
+    private final long[] maxHlcTimes = new long[CAPACITY];
     private final int[] keyHashes = new int[CAPACITY];
     private final @Nullable Mutation[] durableWrites = new Mutation[CAPACITY];
 
@@ -52,8 +52,8 @@ final class RecentWrites {
         }
         int keyHash = key.hashCode();
         keyHashes[getIndex(nextSequence)] = keyHash;
-        minStamps[getIndex(nextSequence)] = times.minStamp();
-        maxStamps[getIndex(nextSequence)] = times.maxStamp();
+        minHlcTimes[getIndex(nextSequence)] = times.minHlcTime();
+        maxHlcTimes[getIndex(nextSequence)] = times.maxHlcTime();
         previousSequences[getIndex(nextSequence)] = latestSequences[getIndex(keyHash)];
         latestSequences[getIndex(keyHash)] = nextSequence++;
     }
@@ -86,7 +86,7 @@ final class RecentWrites {
     }
 
     private boolean mayHaveAtom(int index, Mutation.Times times) {
-        return maxStamps[index] >= times.minStamp() && minStamps[index] <= times.maxStamp();
+        return maxHlcTimes[index] >= times.minHlcTime() && minHlcTimes[index] <= times.maxHlcTime();
     }
 
     private long findLatestWrite(PartitionKey key) {

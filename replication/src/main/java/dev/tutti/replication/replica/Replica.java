@@ -2,9 +2,9 @@ package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
@@ -49,11 +49,11 @@ public final class Replica {
         if (table == null) {
             return;
         }
-        if (!shard.cluster().getClock().tryReach(times.maxStamp())) {
+        if (!shard.cluster().getClock().tryReach(times.maxHlcTime())) {
             responder.respond(ReplicaStatus.CLOCK_AHEAD, 0);
-        } else if (times.minStamp() <= convergence.getSeal()) {
-            responder.respond(ReplicaStatus.SEALED, convergence.getSeal());
-        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxStamp())
+        } else if (times.minHlcTime() <= convergence.getClosedTimestamp()) {
+            responder.respond(ReplicaStatus.TIMESTAMP_CLOSED, convergence.getClosedTimestamp());
+        } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
                 || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
         } else if (convergence.canAdmitWrites(table.keyspaceId(), range)) {
@@ -61,7 +61,7 @@ public final class Replica {
         } else if (mayWait) {
             shard.loop()
                     .requireSuccess(convergence
-                            .waitUntilFillStarts(table.keyspaceId(), range)
+                            .waitUntilBootstrapStarts(table.keyspaceId(), range)
                             .thenRun(() -> write(fence, mutation, times, responder, false)));
         } else {
             responder.respond(ReplicaStatus.NOT_READY, 0);
@@ -151,13 +151,13 @@ public final class Replica {
             this.responder = responder;
         }
 
-        /** A merged hint has several stamps. It enters the sums at both ends, so any round that it spans scans. */
+        /** A merged hint has several HLC times. It enters the sums at both ends, so any round that it spans scans. */
         void record() {
             recentWrites.recordAdmission(mutation.key(), times);
             long hash = mutation.computeHash();
-            convergence.recordAdmittedWrite(keyspaceId, range, times.minStamp(), hash);
-            if (times.maxStamp() != times.minStamp()) {
-                convergence.recordAdmittedWrite(keyspaceId, range, times.maxStamp(), hash);
+            convergence.recordAdmittedWrite(keyspaceId, range, times.minHlcTime(), hash);
+            if (times.maxHlcTime() != times.minHlcTime()) {
+                convergence.recordAdmittedWrite(keyspaceId, range, times.maxHlcTime(), hash);
             }
         }
 
@@ -172,7 +172,7 @@ public final class Replica {
         @Override
         public void onFailure(IOException failure) {
             recentWrites.recordCompletion(null);
-            convergence.recordLostWrite(keyspaceId, range, times.minStamp());
+            convergence.recordLostWrite(keyspaceId, range, times.minHlcTime());
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
         }
     }
@@ -183,7 +183,7 @@ public final class Replica {
         private final ReplicaResponder responder;
         private final int range;
         private boolean isAsynchronous;
-        private boolean hasWaitedForFill;
+        private boolean hasWaitedForBootstrap;
         private long watermark;
 
         ActiveRead(Fence fence, ReplicaRead request, ReplicaResponder responder) {
@@ -210,9 +210,9 @@ public final class Replica {
             if (!checkMayAnswer()) {
                 return false;
             }
-            ListingScope listing = request.listing();
-            if (listing != null) {
-                shard.storage().listPartitions(request.command(), listing, this);
+            RangeScanScope rangeScan = request.rangeScan();
+            if (rangeScan != null) {
+                shard.storage().listPartitions(request.command(), rangeScan, this);
             } else {
                 shard.storage().read(request.command(), this);
             }
@@ -221,30 +221,32 @@ public final class Replica {
         }
 
         /**
-         * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a fill
-         * starts.
+         * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a
+         * bootstrap starts.
          */
         private boolean checkMayAnswer() {
             TableMetadata table = checkFence(fence, request.command().key(), range, responder);
             if (table == null) {
                 return false;
             }
-            ListingScope listing = request.listing();
-            if (listing != null && listing.hasSeveralRanges()) {
-                return checkMayList(table.keyspaceId(), listing.ranges());
+            RangeScanScope rangeScan = request.rangeScan();
+            if (rangeScan != null && rangeScan.hasSeveralRanges()) {
+                return checkMayList(table.keyspaceId(), rangeScan.ranges());
             }
             ReplicaStatus status = switch (convergence.getReadReadiness(table.keyspaceId(), range)) {
                 case READY -> ReplicaStatus.OK;
-                case VOUCHED ->
-                    request.hasFlag(ReplicaRead.ACCEPTS_VOUCHED) ? ReplicaStatus.OK : ReplicaStatus.VOUCHED_ONLY;
+                case PROVISIONAL ->
+                    request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)
+                            ? ReplicaStatus.OK
+                            : ReplicaStatus.PROVISIONAL_ONLY;
                 case NOT_READY -> ReplicaStatus.NOT_READY;
             };
-            if (status == ReplicaStatus.NOT_READY && !hasWaitedForFill) {
-                hasWaitedForFill = true;
+            if (status == ReplicaStatus.NOT_READY && !hasWaitedForBootstrap) {
+                hasWaitedForBootstrap = true;
                 isAsynchronous = false;
                 shard.loop()
                         .requireSuccess(convergence
-                                .waitUntilFillStarts(table.keyspaceId(), range)
+                                .waitUntilBootstrapStarts(table.keyspaceId(), range)
                                 .thenRun(this::start));
                 return false;
             }
@@ -257,8 +259,7 @@ public final class Replica {
         }
 
         /**
-         * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be vouched
-         * for.
+         * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be attested.
          */
         private boolean checkMayList(int keyspaceId, BitSet ranges) {
             if (fence.epoch() != shard.metadata().get().getEpoch()

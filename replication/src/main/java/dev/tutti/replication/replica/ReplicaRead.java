@@ -3,22 +3,22 @@ package dev.tutti.replication.replica;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
-import dev.tutti.core.data.ListingScope;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator asks one replica to read.
  *
- * @param listing if not null, the answer is a {@link dev.tutti.core.data.RangeListing}
+ * @param rangeScan if not null, the answer is a {@link dev.tutti.core.data.RangeScan}
  * @param flags a combination of this record's constants
  * @param expectedHash with {@link #HAS_EXPECTED_HASH}, the hash of a result that the coordinator already has
  * @param expectedRows with {@link #HAS_EXPECTED_ROWS}, atoms that another replica has shown; otherwise empty
  */
 public record ReplicaRead(
-        ReadCommand command, @Nullable ListingScope listing, int flags, long expectedHash, byte[] expectedRows) {
-    /** The consistency level cannot be met without a replica that is only vouched for. */
-    public static final int ACCEPTS_VOUCHED = 2;
+        ReadCommand command, @Nullable RangeScanScope rangeScan, int flags, long expectedHash, byte[] expectedRows) {
+    /** The consistency level cannot be met without a replica that is only attested. */
+    public static final int ACCEPTS_PROVISIONAL = 2;
 
     /** The replica first waits until the writes to the partition that it has admitted are visible. */
     public static final int AWAITS_ADMITTED_WRITES = 4;
@@ -37,9 +37,9 @@ public record ReplicaRead(
 
     public void writeTo(ByteWriter output) {
         command.writeTo(output);
-        output.writeBoolean(listing != null);
-        if (listing != null) {
-            listing.writeTo(output);
+        output.writeBoolean(rangeScan != null);
+        if (rangeScan != null) {
+            rangeScan.writeTo(output);
         }
         output.writeByte(flags | HAS_LAST_KEY_COLUMN).writeLong(expectedHash);
         if (hasFlag(HAS_EXPECTED_ROWS)) {
@@ -50,11 +50,11 @@ public record ReplicaRead(
 
     public static ReplicaRead readFrom(ByteReader input) {
         ReadCommand command = ReadCommand.readFrom(input);
-        ListingScope listing = input.readBoolean() ? ListingScope.readFrom(input) : null;
+        RangeScanScope rangeScan = input.readBoolean() ? RangeScanScope.readFrom(input) : null;
         int flags = input.readUnsignedByte();
         long expectedHash = input.readLong();
         byte[] expectedRows = (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes();
         command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
-        return new ReplicaRead(command, listing, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows);
+        return new ReplicaRead(command, rangeScan, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows);
     }
 }

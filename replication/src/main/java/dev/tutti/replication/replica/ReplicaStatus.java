@@ -11,9 +11,9 @@ public enum ReplicaStatus {
     SAME_HASH("succeeded"),
     /** The detail is the replica's epoch. */
     STALE_METADATA("has newer placement or schema"),
-    /** The detail is the seal. */
-    SEALED("has sealed the write's stamp"),
-    VOUCHED_ONLY("has restarted and is not yet confirmed by all other replicas"),
+    /** The detail is the closed timestamp. */
+    TIMESTAMP_CLOSED("has sealed the write's stamp"),
+    PROVISIONAL_ONLY("has restarted and is not yet confirmed by all other replicas"),
     NOT_READY("has not caught up, or has restarted and waits for all other replicas to confirm its disk; start them,"
             + " or see tutti status and tutti trust-disk"),
     CLOCK_AHEAD("has a clock too far behind the coordinator's"),

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  */
 abstract class Attempt implements ReplicaResponder {
     final Coordinator coordinator;
-    final Request<?> request;
+    final CoordinatedRequest<?> request;
     final Route route;
     final long startNanos;
 
@@ -27,7 +27,7 @@ abstract class Attempt implements ReplicaResponder {
     private int refusingSlot;
     private ReplicaStatus refusal = ReplicaStatus.UNREACHABLE;
 
-    Attempt(Request<?> request, Route route, long nowNanos) {
+    Attempt(CoordinatedRequest<?> request, Route route, long nowNanos) {
         this.coordinator = request.coordinator;
         this.request = request;
         this.route = route;

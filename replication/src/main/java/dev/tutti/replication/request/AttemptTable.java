@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * attempts. Confined to the shard's event loop.
  */
 final class AttemptTable {
-    /** A silent replica's unanswered writes are due together, by the thousand. */
+    /** An unresponsive replica's unanswered writes are due together, by the thousand. */
     private static final int MAX_IDS_PER_STEP = 128;
 
     private final EventLoop loop;

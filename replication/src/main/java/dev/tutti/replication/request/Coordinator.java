@@ -3,8 +3,8 @@ package dev.tutti.replication.request;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.memory.Reusable;
@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. It admits
- * {@link Request}s, holds the state that they share, and hands responses to their {@link Attempt}s. Confined to the
- * shard's event loop.
+ * {@link CoordinatedRequest}s, holds the state that they share, and hands responses to their {@link Attempt}s. Confined
+ * to the shard's event loop.
  */
 public final class Coordinator {
     /** Below this size, the limit on requests in flight is the tighter one. */
@@ -30,8 +30,8 @@ public final class Coordinator {
     /** Large writes that run at once get this part of the bytes in flight: 4 MiB at most by default. */
     private static final int STARTED_BYTES_DIVISOR = 16;
 
-    /** One listing may run per this many of those bytes. */
-    private static final int BYTES_PER_LISTING = 256 << 10;
+    /** One range scan may run per this many of those bytes. */
+    private static final int BYTES_PER_RANGE_SCAN = 256 << 10;
 
     final ShardContext shard;
     final Replica replica;
@@ -42,7 +42,7 @@ public final class Coordinator {
     final WriteReadiness writeReadiness;
     final FullDiskMonitor fullDisks;
     final PauseGuard pauseGuard;
-    final StampClock stampClock;
+    final HybridLogicalClock hybridLogicalClock;
     final HedgePolicy hedgePolicy;
     final long timeoutNanos;
     final Reusable<Reconciler> reconciler = new Reusable<>(Reconciler::new);
@@ -56,7 +56,7 @@ public final class Coordinator {
     private final PeerTable peers;
     private final ReadCoalescer coalescer;
     private final AdmissionQueue<WriteAcknowledgement> largeWrites;
-    private final AdmissionQueue<PartitionPage> listings;
+    private final AdmissionQueue<PartitionPage> rangeScans;
 
     public Coordinator(
             ShardContext shard,
@@ -81,9 +81,10 @@ public final class Coordinator {
         fullDisks = new FullDiskMonitor(shard, timeoutNanos);
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
-        listings = new AdmissionQueue<>(
-                shard.loop(), Math.ceilDiv(maxStartedBytes, BYTES_PER_LISTING), settings.timeout());
-        stampClock = new StampClock(shard.loop().getClock(), shard.cluster().getClock(), maxClockOffsetMicros);
+        rangeScans = new AdmissionQueue<>(
+                shard.loop(), Math.ceilDiv(maxStartedBytes, BYTES_PER_RANGE_SCAN), settings.timeout());
+        hybridLogicalClock =
+                new HybridLogicalClock(shard.loop().getClock(), shard.cluster().getClock(), maxClockOffsetMicros);
         pauseGuard = new PauseGuard(shard, timeoutNanos, maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
@@ -128,33 +129,33 @@ public final class Coordinator {
 
     void read(
             ReadCommand command,
-            @Nullable ListingScope listing,
+            @Nullable RangeScanScope rangeScan,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         counters.readCount++;
-        if (listing == null) {
+        if (rangeScan == null) {
             coalescer.add(command, consistency, callback);
         } else {
-            startRead(command, listing, consistency, callback);
+            startRead(command, rangeScan, consistency, callback);
         }
     }
 
     private void startRead(
             ReadCommand command,
-            @Nullable ListingScope listing,
+            @Nullable RangeScanScope rangeScan,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         if (admit(callback)) {
-            new ReadRequest(this, command, listing, consistency, callback).start();
+            new ReadRequest(this, command, rangeScan, consistency, callback).start();
         }
     }
 
-    /** Runs a few listings at a time, since each holds a page of rows and reads many ranges. */
-    void admitListing(RequestCallback<PartitionPage> callback, Consumer<RequestCallback<PartitionPage>> starter) {
-        if (listings.getWaitingWeight() < settings.maxInFlightCount()) {
-            listings.add(1, callback, starter);
+    /** Runs a few range scans at a time, since each holds a page of rows and reads many ranges. */
+    void admitRangeScan(RequestCallback<PartitionPage> callback, Consumer<RequestCallback<PartitionPage>> starter) {
+        if (rangeScans.getWaitingWeight() < settings.maxInFlightCount()) {
+            rangeScans.add(1, callback, starter);
         } else {
-            callback.onFailure(new RequestFailure.Overloaded(listings.getWaitingWeight() + " scans are waiting"));
+            callback.onFailure(new RequestFailure.Overloaded(rangeScans.getWaitingWeight() + " scans are waiting"));
         }
     }
 
@@ -195,7 +196,7 @@ public final class Coordinator {
     }
 
     private void handleReadResponse(Endpoint sender, ByteReader payload) {
-        Peer peer = peers.findPeer(sender);
+        CoordinatorPeer peer = peers.findPeer(sender);
         if (peer != null) {
             peer.recordResponse();
         }
@@ -218,7 +219,7 @@ public final class Coordinator {
     }
 
     private void handleDisconnect(Endpoint endpoint) {
-        Peer peer = peers.findPeer(endpoint);
+        CoordinatorPeer peer = peers.findPeer(endpoint);
         if (peer != null) {
             peer.doubtReadiness();
             prober.suspectPeer(peer);

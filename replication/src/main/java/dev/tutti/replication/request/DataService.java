@@ -16,7 +16,7 @@ public interface DataService {
     void confirmClock(RequestCallback<Boolean> callback);
 
     /**
-     * Stamps and replicates a mutation, whose rows it takes ownership of and modifies. Timestamps too far in the
+     * HLC times and replicates a mutation, whose rows it takes ownership of and modifies. Timestamps too far in the
      * future or past fail with {@link RequestFailure.Invalid}.
      */
     void write(
@@ -38,8 +38,9 @@ public interface DataService {
     void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback);
 
     /**
-     * Returns the first page of a listing; follow {@link PartitionPage#next} for the rest. The span may be the whole
+     * Returns the first page of a range scan; follow {@link PartitionPage#next} for the rest. The span may be the whole
      * ring: sparse ranges are read with growing concurrency, so a page is empty only if it is the last.
      */
-    void listPartitions(ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback);
+    void listPartitions(
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback);
 }

@@ -8,9 +8,9 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * Tells each attempt which endpoints have disconnected since it started. A killed process is silent for a while first,
- * so tens of thousands of writes may wait for it, and then each of its shards disconnects several times. One pass in
- * background steps therefore serves all endpoints. Confined to the shard's event loop.
+ * Tells each attempt which endpoints have disconnected since it started. A killed process is unresponsive for a while
+ * first, so tens of thousands of writes may wait for it, and then each of its shards disconnects several times. One
+ * pass in background steps therefore serves all endpoints. Confined to the shard's event loop.
  */
 final class DisconnectSweep<T> {
     static final int MAX_IDS_PER_STEP = 32;

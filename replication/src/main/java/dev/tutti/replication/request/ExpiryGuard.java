@@ -30,9 +30,9 @@ record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
         });
     }
 
-    RequestCallback<PartitionPage> guardListing(RequestCallback<PartitionPage> callback) {
+    RequestCallback<PartitionPage> guardRangeScan(RequestCallback<PartitionPage> callback) {
         return new ForwardingCallback<>(callback, page -> {
-            ListCommand next = page.next();
+            RangeScanCommand next = page.next();
             if (page.partitions().stream().anyMatch(partition -> dependsOnTime(partition.result()))) {
                 callback.onFailure(REFUSAL);
             } else {

@@ -1,7 +1,7 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.core.bytes.Bytes;
-import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.memory.MemoryPool;
@@ -37,10 +37,10 @@ final class FetchAttempt extends ReadAttempt {
     ReplicaRead createRead(int slot, int flags) {
 
         return firstAnswer == null
-                ? new ReplicaRead(command, read.listing, flags, 0, Bytes.EMPTY)
+                ? new ReplicaRead(command, read.rangeScan, flags, 0, Bytes.EMPTY)
                 : new ReplicaRead(
                         command,
-                        read.listing,
+                        read.rangeScan,
                         flags | ReplicaRead.HAS_EXPECTED_HASH,
                         firstAnswer.computeHash(),
                         Bytes.EMPTY);
@@ -80,12 +80,12 @@ final class FetchAttempt extends ReadAttempt {
                         answer.omittedHash() == received.getFirst().omittedHash();
             }
         }
-        if (read.listing != null) {
-            read.succeed(RangeListing.merge(command.key().tableId(), received), nowNanos);
+        if (read.rangeScan != null) {
+            read.succeed(RangeScan.merge(command.key().tableId(), received), nowNanos);
             return;
         }
         if (!haveSameOmittedHash) {
-            ReadCommand unhashed = command.withVisibility(command.hiddenColumnIds(), command.repairedStamp());
+            ReadCommand unhashed = command.withVisibility(command.hiddenColumnIds(), command.repairedHlcTime());
             new FetchAttempt(read, route, unhashed, aliveMask, nowNanos).start();
             return;
         }
@@ -113,21 +113,21 @@ final class FetchAttempt extends ReadAttempt {
         Reconciler.Merge merge = reconciler.merge(command, received);
         coordinator.counters.mismatchedReadCount++;
         int holderMask = 0;
-        int awaitingFillMask = 0;
+        int awaitingBootstrapMask = 0;
         var missingRows = new byte[answers.length][];
         for (int slot = 0; slot < answers.length; slot++) {
             ReadResult answer = answers[slot];
             missingRows[slot] = answer == null ? merge.coveredRows() : reconciler.findMissingRows(answer, merge);
             if (answer != null && missingRows[slot].length == 0) {
                 holderMask |= 1 << slot;
-            } else if (answer != null && isLeftToFill(slot, missingRows[slot], merge)) {
-                awaitingFillMask |= 1 << slot;
+            } else if (answer != null && isLeftToBootstrap(slot, missingRows[slot], merge)) {
+                awaitingBootstrapMask |= 1 << slot;
             }
         }
-        if (isSatisfied(holderMask | awaitingFillMask)) {
+        if (isSatisfied(holderMask | awaitingBootstrapMask)) {
             finishRead(merge, nowNanos);
         } else {
-            new RepairAttempt(this, merge, missingRows, holderMask, awaitingFillMask, nowNanos).start();
+            new RepairAttempt(this, merge, missingRows, holderMask, awaitingBootstrapMask, nowNanos).start();
         }
     }
 
@@ -135,10 +135,10 @@ final class FetchAttempt extends ReadAttempt {
      * Every current replica has the atoms up to the range watermark, so an incoming one gets them before the cutover,
      * whichever sources it pulls. An undecided merge needs the repair for its next attempt.
      */
-    private boolean isLeftToFill(int slot, byte[] missingRows, Reconciler.Merge merge) {
+    private boolean isLeftToBootstrap(int slot, byte[] missingRows, Reconciler.Merge merge) {
         return route.isIncoming(slot)
                 && merge.isDecided()
-                && computeTimes(missingRows).maxStamp() <= route.watermarks[read.range];
+                && computeTimes(missingRows).maxHlcTime() <= route.watermarks[read.range];
     }
 
     @Override

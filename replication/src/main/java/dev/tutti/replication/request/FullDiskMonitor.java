@@ -20,7 +20,7 @@ final class FullDiskMonitor {
 
     private final ShardContext shard;
     private final long timeoutNanos;
-    private final Set<Peer> monitoredPeers = new HashSet<>();
+    private final Set<CoordinatorPeer> monitoredPeers = new HashSet<>();
 
     FullDiskMonitor(ShardContext shard, long timeoutNanos) {
         this.shard = shard;
@@ -32,7 +32,7 @@ final class FullDiskMonitor {
                                 shard.storage().isDiskFull()));
     }
 
-    void recordFullDisk(Peer peer) {
+    void recordFullDisk(CoordinatorPeer peer) {
         peer.recordFullDisk(shard.getMonotonicNanos());
         if (monitoredPeers.add(peer)) {
             shard.loop().schedule(QUERY_DELAY_NANOS, () -> queryPeer(peer));
@@ -40,7 +40,7 @@ final class FullDiskMonitor {
     }
 
     /** Without a further report, the last one expires. */
-    private void queryPeer(Peer peer) {
+    private void queryPeer(CoordinatorPeer peer) {
         shard.loop()
                 .requireSuccess(shard.rpc()
                         .call(peer.endpoint, QUERY, true, timeoutNanos)

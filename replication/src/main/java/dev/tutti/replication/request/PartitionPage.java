@@ -5,10 +5,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Part of a listing of partitions.
+ * Part of a range scan of partitions.
  *
  * @param partitions in ascending order. A result among them is as good as one of {@link DataService#read}.
- * @param next the command that continues the listing, or null if its token span is exhausted
+ * @param next the command that continues the range scan, or null if its token span is exhausted
  */
 public record PartitionPage(
-        List<ListedPartition> partitions, @Nullable ListCommand next) {}
+        List<ListedPartition> partitions, @Nullable RangeScanCommand next) {}

@@ -31,7 +31,7 @@ final class PeerProber {
     }
 
     /** Returns whether neither gossip nor a probe, of any shard, says that the peer is down. */
-    boolean isAlive(Peer peer) {
+    boolean isAlive(CoordinatorPeer peer) {
         if (suspicions.isSuspected(peer.nodeId)) {
             suspectPeer(peer);
             return false;
@@ -40,14 +40,14 @@ final class PeerProber {
     }
 
     /** Probes a peer that is late or has disconnected, unless it is being probed. */
-    void suspectPeer(Peer peer) {
+    void suspectPeer(CoordinatorPeer peer) {
         if (!peer.isBeingProbed) {
             peer.isBeingProbed = true;
             sendProbe(peer);
         }
     }
 
-    private void sendProbe(Peer peer) {
+    private void sendProbe(CoordinatorPeer peer) {
         if (!peers.isMember(peer)) {
             stopProbing(peer);
             return;
@@ -68,7 +68,7 @@ final class PeerProber {
         }));
     }
 
-    private void retryProbe(Peer peer) {
+    private void retryProbe(CoordinatorPeer peer) {
         if (!peer.isUnresponsive) {
             peer.isUnresponsive = true;
             suspicions.add(peer.nodeId);
@@ -76,7 +76,7 @@ final class PeerProber {
         shard.loop().schedule(RETRY_DELAY_NANOS, () -> sendProbe(peer));
     }
 
-    private void stopProbing(Peer peer) {
+    private void stopProbing(CoordinatorPeer peer) {
         peer.isBeingProbed = false;
         peer.isUnresponsive = false;
         peer.recordResponse();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard's peers. Each lasts, across epochs, while its member keeps its disk. Confined to the shard's event loop. */
 final class PeerTable {
     private final ShardContext shard;
-    private final Map<Endpoint, Peer> peers = new HashMap<>();
+    private final Map<Endpoint, CoordinatorPeer> peers = new HashMap<>();
 
     PeerTable(ShardContext shard) {
         this.shard = shard;
@@ -20,8 +20,8 @@ final class PeerTable {
 
     /** Returns null unless a member has the endpoint. */
     @Nullable
-    Peer findPeer(Endpoint endpoint) {
-        Peer peer = peers.get(endpoint);
+    CoordinatorPeer findPeer(Endpoint endpoint) {
+        CoordinatorPeer peer = peers.get(endpoint);
         if (peer != null) {
             return peer;
         }
@@ -30,10 +30,10 @@ final class PeerTable {
         return node != null && metadata.hasEndpoint(endpoint) ? getPeer(node, endpoint) : null;
     }
 
-    Peer getPeer(NodeInfo node, Endpoint endpoint) {
+    CoordinatorPeer getPeer(NodeInfo node, Endpoint endpoint) {
         return peers.computeIfAbsent(
                 endpoint,
-                _ -> new Peer(
+                _ -> new CoordinatorPeer(
                         node.id(),
                         node.diskId(),
                         endpoint,
@@ -41,7 +41,7 @@ final class PeerTable {
                         shard.getMonotonicNanos()));
     }
 
-    boolean isMember(Peer peer) {
+    boolean isMember(CoordinatorPeer peer) {
         ClusterMetadata metadata = shard.metadata().get();
         NodeInfo node = metadata.getNode(peer.nodeId);
         return node != null

@@ -15,8 +15,8 @@ abstract class ReadAttempt extends Attempt {
     final ReadCommand command;
     final int aliveMask;
 
-    /** The replicas that offered an answer that is only vouched for. They are asked again as a last resort. */
-    int vouchedMask;
+    /** The replicas that offered an answer that is only attested. They are asked again as a last resort. */
+    int provisionalMask;
 
     /** The replicas that lacked a recent write. Others are asked before them. */
     int laggingMask;
@@ -61,7 +61,7 @@ abstract class ReadAttempt extends Attempt {
     final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         switch (status) {
             case OK, SAME_HASH -> {
-                if (read.listing == null || detail > command.repairedStamp()) {
+                if (read.rangeScan == null || detail > command.repairedHlcTime()) {
                     read.recordWatermark(route, detail);
                 }
                 handleAnswer(slot, status, result);
@@ -72,7 +72,7 @@ abstract class ReadAttempt extends Attempt {
                 read.fail(new RequestFailure.ExceedsReservation((int) detail));
             }
             case TOO_LARGE -> {
-                boolean isWatermarkLater = detail > command.repairedStamp() && !route.isMoving;
+                boolean isWatermarkLater = detail > command.repairedHlcTime() && !route.isMoving;
                 if (isWatermarkLater) {
                     read.recordWatermark(route, detail);
                 }
@@ -94,8 +94,8 @@ abstract class ReadAttempt extends Attempt {
         if (slot != route.localSlot) {
             route.peers[slot].recordLateOrRefusedRequest(nowNanos);
         }
-        if (status == ReplicaStatus.VOUCHED_ONLY && (vouchedMask & (1 << slot)) == 0) {
-            vouchedMask |= 1 << slot;
+        if (status == ReplicaStatus.PROVISIONAL_ONLY && (provisionalMask & (1 << slot)) == 0) {
+            provisionalMask |= 1 << slot;
         } else {
             recordRefusal(slot, status);
         }
@@ -139,13 +139,13 @@ abstract class ReadAttempt extends Attempt {
         }
     }
 
-    /** A cold, silent or filling replica would add load and answer later than the slow one. */
+    /** A cold, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
     private boolean mayAnswerSooner(int spareMask, long nowNanos) {
         int slot = selectReplica(spareMask, nowNanos);
-        Peer.Rank rank = getRank(slot, nowNanos);
+        CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
         return (route.getRetainedMask() & (1 << slot)) != 0
-                && rank != Peer.Rank.NOT_SERVING
-                && rank != Peer.Rank.SILENT;
+                && rank != CoordinatorPeer.Rank.NOT_SERVING
+                && rank != CoordinatorPeer.Rank.UNRESPONSIVE;
     }
 
     final void askReplicas(long nowNanos) {
@@ -180,28 +180,30 @@ abstract class ReadAttempt extends Attempt {
         return bestSlot;
     }
 
-    private Peer.Rank getRank(int slot, long nowNanos) {
+    private CoordinatorPeer.Rank getRank(int slot, long nowNanos) {
         if ((aliveMask & (1 << slot)) == 0) {
-            return Peer.Rank.DOWN;
+            return CoordinatorPeer.Rank.DOWN;
         }
-        if ((vouchedMask & (1 << slot)) != 0) {
-            return Peer.Rank.VOUCHED;
+        if ((provisionalMask & (1 << slot)) != 0) {
+            return CoordinatorPeer.Rank.PROVISIONAL;
         }
         if ((laggingMask & (1 << slot)) != 0) {
-            return Peer.Rank.LAGGING;
+            return CoordinatorPeer.Rank.LAGGING;
         }
-        Peer peer = route.peers[slot];
-        Peer.Rank rank = peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos(), route.watermarks[read.range]);
-        if (rank == Peer.Rank.SILENT) {
+        CoordinatorPeer peer = route.peers[slot];
+        CoordinatorPeer.Rank rank =
+                peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos(), route.watermarks[read.range]);
+        if (rank == CoordinatorPeer.Rank.UNRESPONSIVE) {
             coordinator.prober.suspectPeer(peer);
             return rank;
         }
-        // Replacing a retained replica takes a filling one, which may lack the partition and then needs a read repair.
+        // Replacing a retained replica takes a bootstrapping one, which may lack the partition and then needs a read
+        // repair.
         if ((route.getRetainedMask() & (1 << slot)) == 0) {
-            return Peer.Rank.LAGGING;
+            return CoordinatorPeer.Rank.LAGGING;
         }
         return coordinator.shard.cluster().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
-                ? Peer.Rank.NOT_SERVING
+                ? CoordinatorPeer.Rank.NOT_SERVING
                 : rank;
     }
 
@@ -221,12 +223,13 @@ abstract class ReadAttempt extends Attempt {
         if (tryReplaceRead(slot)) {
             return;
         }
-        ReplicaRead replicaRead = createRead(slot, (vouchedMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_VOUCHED);
+        ReplicaRead replicaRead =
+                createRead(slot, (provisionalMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_PROVISIONAL);
         if (slot == route.localSlot) {
             coordinator.replica.read(route.fence, replicaRead, createLocalResponder(coordinator.attempts, getId()));
             return;
         }
-        Peer peer = route.peers[slot];
+        CoordinatorPeer peer = route.peers[slot];
         replicaRead.writeTo(beginMessage(slot));
         if (sendMessage(slot, MessageType.READ_REQUEST)) {
             peer.recordReadSent(nowNanos);

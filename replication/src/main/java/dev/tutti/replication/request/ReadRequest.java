@@ -1,8 +1,8 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.TableMetadata;
-import dev.tutti.core.data.ListingScope;
-import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.RangeScan;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.RangeValues;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -10,8 +10,8 @@ import dev.tutti.replication.convergence.Convergence;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A read of one partition, or a listing of ranges that share a route. */
-final class ReadRequest extends Request<ReadResult> {
+/** A read of one partition, or a range scan of ranges that share a route. */
+final class ReadRequest extends CoordinatedRequest<ReadResult> {
     static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
             "no peer has confirmed this node's clock during the read, which a value with a TTL or a time function needs");
 
@@ -34,34 +34,36 @@ final class ReadRequest extends Request<ReadResult> {
     boolean hasRetriedForWatermark;
 
     /** Null for a read of one partition. */
-    final @Nullable ListingScope listing;
+    final @Nullable RangeScanScope rangeScan;
 
     private final ReadCommand command;
 
     ReadRequest(
             Coordinator coordinator,
             ReadCommand command,
-            @Nullable ListingScope listing,
+            @Nullable RangeScanScope rangeScan,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         super(coordinator, command.key(), coordinator.pauseGuard.readWallOriginMicros(), consistency, callback);
         this.command = command;
-        this.listing = listing;
+        this.rangeScan = rangeScan;
     }
 
     @Override
     @Nullable
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
-        if (listing != null && !coordinator.routes.isOneGroup(table.keyspaceId(), listing.ranges())) {
+        if (rangeScan != null && !coordinator.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
             return new RequestFailure.Failed(0, 0, 0, describeShortfall("the listed ranges no longer share replicas"));
         }
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
-        // omit. A replica that is still filling may not have.
-        long repairedStamp = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
+        // omit. A replica that is still bootstrapping may not have.
+        long repairedHlcTime = route.isMoving ? Convergence.NO_WATERMARK : getWatermark(route);
         long unselectedColumnMask = undecidedCount < MAX_UNDECIDED_COUNT ? command.unselectedColumnMask() : 0;
         ReadCommand visible = command.withColumns(unselectedColumnMask, table.getLastKeyColumnId())
                 .withVisibility(
-                        table.droppedColumnIds(), repairedStamp, chooseHashedStamp(route, aliveMask, repairedStamp));
+                        table.droppedColumnIds(),
+                        repairedHlcTime,
+                        chooseHashedHlcTime(route, aliveMask, repairedHlcTime));
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;
     }
@@ -70,25 +72,27 @@ final class ReadRequest extends Request<ReadResult> {
      * While the watermark is unknown, or stands still because a replica is down or catching up, replicas compare by hash the dead atoms that are too
      * old to be in flight. A watermark that this coordinator has merely not heard for long does not count.
      */
-    private long chooseHashedStamp(Route route, int aliveMask, long repairedStamp) {
+    private long chooseHashedHlcTime(Route route, int aliveMask, long repairedHlcTime) {
         boolean isStalled = aliveMask != route.getAllMask()
-                || repairedStamp == Convergence.NO_WATERMARK
-                || (isStalled(repairedStamp) && command.nowSeconds() < route.stallExpirySeconds);
-        return isStalled && listing == null ? Math.max(repairedStamp, getStampBefore(1)) : repairedStamp;
+                || repairedHlcTime == Convergence.NO_WATERMARK
+                || (isStalled(repairedHlcTime) && command.nowSeconds() < route.stallExpirySeconds);
+        return isStalled && rangeScan == null ? Math.max(repairedHlcTime, getHlcTimeBefore(1)) : repairedHlcTime;
     }
 
     private boolean isStalled(long watermark) {
-        return watermark < getStampBefore(STALL_TIMEOUT_COUNT);
+        return watermark < getHlcTimeBefore(STALL_TIMEOUT_COUNT);
     }
 
     /** The result changes only once a second, and alike on all coordinators, so that replicas can cache their hashes. */
-    private long getStampBefore(int timeoutCount) {
+    private long getHlcTimeBefore(int timeoutCount) {
         return TimeUnit.SECONDS.toMicros(command.nowSeconds())
                 - timeoutCount * TimeUnit.NANOSECONDS.toMicros(coordinator.timeoutNanos);
     }
 
     private long getWatermark(Route route) {
-        return listing == null ? route.watermarks[range] : RangeValues.findMinimum(route.watermarks, listing.ranges());
+        return rangeScan == null
+                ? route.watermarks[range]
+                : RangeValues.findMinimum(route.watermarks, rangeScan.ranges());
     }
 
     /** Records a replica's report that none of this request's ranges has a lower watermark. */
@@ -97,18 +101,18 @@ final class ReadRequest extends Request<ReadResult> {
             route.stallExpirySeconds = command.nowSeconds() + STALL_REPORT_SECONDS;
         }
         long[] watermarks = route.watermarks;
-        if (listing == null) {
+        if (rangeScan == null) {
             watermarks[range] = Math.max(watermarks[range], watermark);
         } else {
-            listing.ranges().stream().forEach(listed -> watermarks[listed] = Math.max(watermarks[listed], watermark));
+            rangeScan.ranges().stream().forEach(listed -> watermarks[listed] = Math.max(watermarks[listed], watermark));
         }
     }
 
     @Override
     boolean dependsOnTime(ReadResult result) {
-        return listing == null
+        return rangeScan == null
                 ? hasFutureExpiry(result)
-                : RangeListing.decode(command.key().tableId(), result).stream()
+                : RangeScan.decode(command.key().tableId(), result).stream()
                         .anyMatch(partition -> hasFutureExpiry(partition.result()));
     }
 

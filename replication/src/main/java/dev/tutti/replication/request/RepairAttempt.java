@@ -39,22 +39,22 @@ final class RepairAttempt extends ReadAttempt {
     /** The awaited replicas that are pulling the partition. */
     private int pullingMask;
 
-    /** @param awaitingFillMask the replicas that lack only what their fill will bring */
+    /** @param awaitingBootstrapMask the replicas that lack only what their bootstrap will bring */
     RepairAttempt(
             FetchAttempt fetch,
             Reconciler.Merge merge,
             byte[][] missingRows,
             int holderMask,
-            int awaitingFillMask,
+            int awaitingBootstrapMask,
             long nowNanos) {
         super(fetch.read, fetch.route, merge.coveredCommand(), fetch.aliveMask, nowNanos);
         this.merge = merge;
         this.missingRows = missingRows;
         sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.succeededMask;
-        succeededMask = holderMask | awaitingFillMask;
+        succeededMask = holderMask | awaitingBootstrapMask;
         fetchedMask = fetch.succeededMask;
         fetchStartNanos = fetch.startNanos;
-        vouchedMask = fetch.vouchedMask;
+        provisionalMask = fetch.provisionalMask;
     }
 
     @Override
@@ -67,12 +67,15 @@ final class RepairAttempt extends ReadAttempt {
                 missingRows[slot]);
     }
 
-    /** A filling replica that has just lacked an old atom would lack it again, and so would the other filling ones. */
+    /**
+     * A bootstrapping replica that has just lacked an old atom would lack it again, and so would the other
+     * bootstrapping ones.
+     */
     @Override
     boolean tryReplaceRead(int slot) {
         boolean needsPull = route.isIncoming(slot)
                 && (fetchedMask & (1 << slot)) != 0
-                && !mayBeInFlight(computeTimes(missingRows[slot]).minStamp());
+                && !mayBeInFlight(computeTimes(missingRows[slot]).minHlcTime());
         if (needsPull) {
             pullPartition(slot);
         }
@@ -87,7 +90,7 @@ final class RepairAttempt extends ReadAttempt {
         }
         if (merge.isDecided()
                 && (laggingMask & (1 << slot)) == 0
-                && mayBeInFlight(computeTimes(missingRows[slot]).maxStamp())) {
+                && mayBeInFlight(computeTimes(missingRows[slot]).maxHlcTime())) {
             laggingMask |= 1 << slot;
             askReplicas(coordinator.shard.getMonotonicNanos());
             return;
@@ -100,8 +103,8 @@ final class RepairAttempt extends ReadAttempt {
     }
 
     /** A replica that is behind on live writes would fall further behind by pulling them too. */
-    private boolean mayBeInFlight(long stamp) {
-        long ageMicros = coordinator.shard.cluster().getClock().getMicros() - stamp;
+    private boolean mayBeInFlight(long hlcTime) {
+        long ageMicros = coordinator.shard.cluster().getClock().getMicros() - hlcTime;
         return ageMicros < TimeUnit.NANOSECONDS.toMicros(coordinator.timeoutNanos);
     }
 
@@ -109,7 +112,7 @@ final class RepairAttempt extends ReadAttempt {
         coordinator.counters.repairedReadCount++;
         List<CompletableFuture<Long>> pulls = new ArrayList<>();
         for (int mask = sourceMask & ~(1 << slot); mask != 0; mask &= mask - 1) {
-            Peer source = route.peers[Integer.numberOfTrailingZeros(mask)];
+            CoordinatorPeer source = route.peers[Integer.numberOfTrailingZeros(mask)];
             pulls.add(coordinator
                     .shard
                     .convergence()
@@ -146,7 +149,7 @@ final class RepairAttempt extends ReadAttempt {
             return;
         }
         awaitedMask &= ~(1 << slot);
-        // After a change of replicas, a fill may have read the target before the pull reached it.
+        // After a change of replicas, a bootstrap may have read the target before the pull reached it.
         if (isRepaired && coordinator.isCurrent(route, read.range)) {
             recordSuccess(slot);
         } else {

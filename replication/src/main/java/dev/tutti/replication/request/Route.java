@@ -16,7 +16,7 @@ final class Route {
 
     final int keyspaceId;
     final Fence fence;
-    final Peer[] peers;
+    final CoordinatorPeer[] peers;
     final boolean isMoving;
 
     /** The slot of the coordinator's own shard, or {@link #NO_SLOT}. */
@@ -37,7 +37,7 @@ final class Route {
             Fence fence,
             KeyspaceMetadata keyspace,
             ReplicaSet replicas,
-            Peer[] peers,
+            CoordinatorPeer[] peers,
             int localNodeId,
             long[] watermarks) {
         this.keyspaceId = keyspace.id();

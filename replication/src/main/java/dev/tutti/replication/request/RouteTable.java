@@ -113,7 +113,7 @@ final class RouteTable {
 
         private Route createRoute(RouteKey key) {
             int localNodeId = shard.cluster().getLocalNodeId();
-            var members = new Peer[key.endpoints().size()];
+            var members = new CoordinatorPeer[key.endpoints().size()];
             for (int slot = 0; slot < members.length; slot++) {
                 NodeInfo node = metadata.requireNode(key.replicas().members()[slot]);
                 members[slot] = peers.getPeer(node, key.endpoints().get(slot));

@@ -1,8 +1,8 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.Shards;
@@ -39,7 +39,7 @@ public final class ShardRouter implements DataService {
 
     @Override
     public long generateTimestamp() {
-        return home.stampClock.generateTimestamp();
+        return home.hybridLogicalClock.generateTimestamp();
     }
 
     @Override
@@ -47,7 +47,7 @@ public final class ShardRouter implements DataService {
         home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.readWallOriginMicros(), verdict -> {
             switch (verdict) {
                 case CONFIRMED -> callback.onSuccess(true);
-                case BEHIND -> callback.onFailure(Request.UNTRUSTED_CLOCK);
+                case BEHIND -> callback.onFailure(CoordinatedRequest.UNTRUSTED_CLOCK);
                 case UNANSWERED -> callback.onFailure(ReadRequest.UNCONFIRMED_CLOCK);
             }
         });
@@ -90,7 +90,7 @@ public final class ShardRouter implements DataService {
 
     void read(
             ReadCommand command,
-            @Nullable ListingScope listing,
+            @Nullable RangeScanScope rangeScan,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         if (!checkClock(callback)) {
@@ -98,33 +98,33 @@ public final class ShardRouter implements DataService {
         }
         int shard = getShard(command.key());
         if (shard == homeShard) {
-            home.read(command, listing, consistency, callback);
+            home.read(command, rangeScan, consistency, callback);
         } else {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
-                    command, listing, consistency, new ReturningCallback<>(link.inbound, callback)));
+                    command, rangeScan, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 
     @Override
     public void listPartitions(
-            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         if (!checkClock(callback)) {
             return;
         }
         ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
         if (guard == null) {
-            startListing(command, consistency, callback);
+            startRangeScan(command, consistency, callback);
         } else {
-            startListing(command.withNowSeconds(guard.minSeconds()), consistency, guard.guardListing(callback));
+            startRangeScan(command.withNowSeconds(guard.minSeconds()), consistency, guard.guardRangeScan(callback));
         }
     }
 
-    private void startListing(
-            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
-        home.admitListing(
+    private void startRangeScan(
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        home.admitRangeScan(
                 callback,
-                admitted -> new PartitionLister(
+                admitted -> new RangeScanPager(
                                 this, home, getDensity(command.tableId()), command, consistency, admitted)
                         .start());
     }
@@ -143,7 +143,7 @@ public final class ShardRouter implements DataService {
     private boolean checkClock(RequestCallback<?> callback) {
         boolean isTrusted = home.shard.cluster().isClockTrusted();
         if (!isTrusted) {
-            callback.onFailure(Request.UNTRUSTED_CLOCK);
+            callback.onFailure(CoordinatedRequest.UNTRUSTED_CLOCK);
         }
         return isTrusted;
     }

@@ -1,7 +1,7 @@
 package dev.tutti.replication.request;
 
 /**
- * Estimates the rows and bytes per range of a table from its recent listings. A wrong estimate costs round trips or
+ * Estimates the rows and bytes per range of a table from its recent range scans. A wrong estimate costs round trips or
  * unused rows, and never changes a result. Confined to one event loop.
  */
 final class TableDensity {

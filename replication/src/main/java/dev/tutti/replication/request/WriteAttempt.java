@@ -6,7 +6,10 @@ import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.replica.ReplicaStatus;
 
-/** Sends a stamped mutation to all live replicas. It outlives its request to leave hints for those that miss it. */
+/**
+ * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
+ * it.
+ */
 final class WriteAttempt extends Attempt {
     private static final int LATE_HEDGE_DELAYS = 2;
 
@@ -17,7 +20,7 @@ final class WriteAttempt extends Attempt {
     private int unreachableMask;
     private int overloadedMask;
 
-    private long stamp;
+    private long hlcTime;
     private long quorumNanos;
 
     WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
@@ -28,7 +31,7 @@ final class WriteAttempt extends Attempt {
 
     void start(Mutation.Times times, int aliveMask) {
         activate();
-        stamp = times.maxStamp();
+        hlcTime = times.maxHlcTime();
         coordinator.inFlightBytes += mutation.rows().length;
         awaitedMask = route.getAllMask();
         for (int slot = 0; slot < route.peers.length && isActive(); slot++) {
@@ -83,13 +86,14 @@ final class WriteAttempt extends Attempt {
         }
         unreachableMask |= status == ReplicaStatus.UNREACHABLE ? 1 << slot : 0;
         overloadedMask |= status == ReplicaStatus.OVERLOADED ? 1 << slot : 0;
-        boolean canOutstampSeal = status == ReplicaStatus.SEALED && coordinator.stampClock.advancePast(detail);
+        boolean canExceedClosedTimestamp =
+                status == ReplicaStatus.TIMESTAMP_CLOSED && coordinator.hybridLogicalClock.advancePast(detail);
         if (write.isFinished()) {
             return;
         }
         if (status == ReplicaStatus.STALE_METADATA) {
             retryAtEpoch(slot, detail);
-        } else if (canOutstampSeal) {
+        } else if (canExceedClosedTimestamp) {
             deactivate();
             write.retry(describeFailure());
         } else if (!isSatisfied(succeededMask | awaitedMask)) {
@@ -110,8 +114,8 @@ final class WriteAttempt extends Attempt {
 
     private void addHints(int missedMask, HintCause cause) {
         for (int mask = missedMask; mask != 0; mask &= mask - 1) {
-            Peer peer = route.peers[Integer.numberOfTrailingZeros(mask)];
-            peer.recordMissedWrite(stamp);
+            CoordinatorPeer peer = route.peers[Integer.numberOfTrailingZeros(mask)];
+            peer.recordMissedWrite(hlcTime);
             coordinator.hints.add(peer.endpoint, mutation, cause);
         }
     }

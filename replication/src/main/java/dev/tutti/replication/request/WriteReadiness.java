@@ -92,7 +92,7 @@ final class WriteReadiness {
         List<CompletableFuture<Void>> inquiries = new ArrayList<>();
         for (int mask = unreadyMask; mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
-            Peer peer = route.peers[slot];
+            CoordinatorPeer peer = route.peers[slot];
             if (slot != route.localSlot && peer.doubt != null) {
                 Report report = getReport(peer.doubt, route, nowNanos);
                 if (nowNanos - report.expiryNanos >= 0) {
@@ -105,7 +105,7 @@ final class WriteReadiness {
 
     /** Records that a replica did not count a write's acknowledgement. */
     void recordRefusal(Route route, int slot, int range, long nowNanos) {
-        Peer peer = route.peers[slot];
+        CoordinatorPeer peer = route.peers[slot];
         if (peer.doubt == null
                 || getReport(peer.doubt, route, nowNanos).readyRanges.get(range)) {
             peer.doubtReadiness();
@@ -116,7 +116,7 @@ final class WriteReadiness {
         return doubt.reports.computeIfAbsent(route.keyspaceId, _ -> new Report(nowNanos));
     }
 
-    private CompletableFuture<Void> inquire(Peer peer, int keyspaceId, Report report) {
+    private CompletableFuture<Void> inquire(CoordinatorPeer peer, int keyspaceId, Report report) {
         if (report.inquiry == null) {
             report.inquiry = shard.rpc()
                     .call(peer.endpoint, QUERY, new KeyspaceQuery(keyspaceId), timeoutNanos)

@@ -7,8 +7,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Stamps a mutation and checks its timestamps. Each attempt gets a new stamp. */
-final class WriteRequest extends Request<WriteAcknowledgement> {
+/** Assigns an HLC time to a mutation and checks its timestamps. Each attempt gets a new HLC time. */
+final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
     /** A timestamp further ahead would keep every other write from changing its cell for that long. */
     private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.HOURS.toMicros(1);
 
@@ -46,24 +46,24 @@ final class WriteRequest extends Request<WriteAcknowledgement> {
                             + " is full, and too few other replicas have space for consistency level " + consistency
                             + ". Deletes, DROP and TRUNCATE still work");
         }
-        long stamp = coordinator.stampClock.generateStamp();
+        long hlcTime = coordinator.hybridLogicalClock.generateHlcTime();
         // Storage and hints may still hold the rows of an earlier attempt.
-        Mutation stamped =
+        Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
-        Mutation.Times times = stamped.assignStamp(stamp);
+        Mutation.Times times = timedMutation.assignHlcTime(hlcTime);
         long wallMicros = coordinator.shard.getWallMicros();
         if (times.maxTimestamp() > wallMicros + MAX_TIMESTAMP_LEAD_MICROS) {
             return new RequestFailure.Invalid("timestamp " + times.maxTimestamp()
                     + " is more than one hour ahead of the" + " coordinator's clock " + wallMicros
                     + "; timestamps are microseconds since the Unix epoch");
         }
-        if (table.gracePolicy().isBackdated(times.minTimestamp(), stamp)) {
+        if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime)) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
-                            + ". " + table.gracePolicy().explainRefusal(stamp));
+                            + ". " + table.gracePolicy().explainRefusal(hlcTime));
         }
         wasSent = true;
-        new WriteAttempt(this, route, stamped, nowNanos).start(times, aliveMask);
+        new WriteAttempt(this, route, timedMutation, nowNanos).start(times, aliveMask);
         return null;
     }
 

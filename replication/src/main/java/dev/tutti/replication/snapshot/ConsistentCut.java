@@ -77,14 +77,14 @@ final class ConsistentCut {
             int[] ranges = replicasByRange.keySet().stream()
                     .mapToInt(Integer::intValue)
                     .toArray();
-            long[] minStamps = replicasByRange.values().stream()
-                    .mapToLong(SyncedReplica::syncedStamp)
+            long[] minHlcTimes = replicasByRange.values().stream()
+                    .mapToLong(SyncedReplica::syncedHlcTime)
                     .toArray();
             scopesByParticipant
                     .computeIfAbsent(participant, _ -> new ArrayList<>())
                     .add(new KeyspaceScope(
                             keyspaceId,
-                            new TransferScope(Purpose.REPAIR, tableIds, ranges, minStamps, null, null),
+                            new TransferScope(Purpose.REPAIR, tableIds, ranges, minHlcTimes, null, null),
                             replicasByRange.values().stream()
                                     .map(SyncedReplica::importCheck)
                                     .toList()));

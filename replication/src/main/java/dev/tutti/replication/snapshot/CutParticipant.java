@@ -70,15 +70,15 @@ public final class CutParticipant {
     }
 
     private TransferScope chooseScope(KeyspaceScope requested) {
-        long[] minStamps = requested.scope().minStamps().clone();
-        for (int index = 0; index < minStamps.length; index++) {
+        long[] minHlcTimes = requested.scope().minHlcTimes().clone();
+        for (int index = 0; index < minHlcTimes.length; index++) {
             ImportCheck check = requested.importChecks().get(index);
             if (!shard.convergence()
                     .passesImportCheck(requested.keyspaceId(), requested.scope().ranges()[index], check)) {
-                minStamps[index] = Math.min(minStamps[index], check.completeStamp());
+                minHlcTimes[index] = Math.min(minHlcTimes[index], check.completeHlcTime());
             }
         }
-        return requested.scope().withMinStamps(minStamps);
+        return requested.scope().withMinHlcTimes(minHlcTimes);
     }
 
     private CompletableFuture<FrozenView> requireView(long cutId) {
@@ -111,9 +111,9 @@ public final class CutParticipant {
                 throw new SnapshotException("range=" + range + " is not readable");
             }
             if (shard.convergence().getRangeWatermark(table.keyspaceId(), range) - minGraceMicros
-                    > scope.minStamps()[index]) {
+                    > scope.minHlcTimes()[index]) {
                 throw new SnapshotException(
-                        "range=" + range + " may be purged above minStamp=" + scope.minStamps()[index]);
+                        "range=" + range + " may be purged above minStamp=" + scope.minHlcTimes()[index]);
             }
         }
     }
@@ -150,11 +150,11 @@ public final class CutParticipant {
             var loweredRangeBits = new ArrayList<byte[]>();
             for (int scopeIndex = 0; scopeIndex < scopes.size(); scopeIndex++) {
                 TransferScope chosen = scopes.get(scopeIndex);
-                long[] requestedStamps =
-                        request.scopes().get(scopeIndex).scope().minStamps();
+                long[] requestedHlcTimes =
+                        request.scopes().get(scopeIndex).scope().minHlcTimes();
                 var ranges = new BitSet();
-                for (int index = 0; index < requestedStamps.length; index++) {
-                    ranges.set(chosen.ranges()[index], chosen.minStamps()[index] < requestedStamps[index]);
+                for (int index = 0; index < requestedHlcTimes.length; index++) {
+                    ranges.set(chosen.ranges()[index], chosen.minHlcTimes()[index] < requestedHlcTimes[index]);
                 }
                 loweredRangeBits.add(ranges.toByteArray());
             }

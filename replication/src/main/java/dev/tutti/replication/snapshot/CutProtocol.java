@@ -8,10 +8,13 @@ import java.util.List;
 
 /** The messages of a {@link ConsistentCut} to its participants.  */
 final class CutProtocol {
-    /** @param importChecks per range of scope; where one fails, the participant lowers the range's minStamp */
+    /** @param importChecks per range of scope; where one fails, the participant lowers the range's minHlcTime */
     record KeyspaceScope(int keyspaceId, TransferScope scope, List<ImportCheck> importChecks) {}
 
-    /** @param loweredRangeBits per scope, the ranges whose minStamp was lowered, as {@link java.util.BitSet#toByteArray} */
+    /**
+     * @param loweredRangeBits per scope, the ranges whose minHlcTime was lowered, as {@link
+     *     java.util.BitSet#toByteArray}
+     */
     record BeginResponse(List<byte[]> loweredRangeBits) {}
 
     record BeginRequest(long cutId, List<KeyspaceScope> scopes, long suspensionTimeoutNanos) {}

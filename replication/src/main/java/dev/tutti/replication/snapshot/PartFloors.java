@@ -1,7 +1,7 @@
 package dev.tutti.replication.snapshot;
 
 import dev.tutti.core.runtime.FileSystem;
-import dev.tutti.replication.convergence.round.Sealer;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.storage.snapshot.SavedView;
@@ -19,7 +19,8 @@ public final class PartFloors {
         var floorsByTableId = new HashMap<Integer, Long>();
         for (Part part : parts) {
             SavedView view = directory.readView(fileSystem, part);
-            Sealer.decodeTimestampFloors(view.manifest().checkpoint().state())
+            ClosedTimestampPublisher.decodeTimestampFloors(
+                            view.manifest().checkpoint().state())
                     .forEach(floor -> floorsByTableId.merge(floor.tableId(), floor.timestamp(), Math::max));
         }
         return catalog.raiseTimestampFloors(floorsByTableId);

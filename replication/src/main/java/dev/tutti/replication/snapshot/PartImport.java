@@ -86,7 +86,7 @@ final class PartImport {
                     PartitionScanner scanner = reader.openScanner(new ScanRequest(
                             List.of(tableId),
                             BitSet.valueOf(request.rangeBits()),
-                            ScanRequest.ALL_STAMPS,
+                            ScanRequest.ALL_HLC_TIMES,
                             afterKey == null ? null : PartitionKey.of(tableId, afterKey)));
                     return loop.getMemory()
                             .callReserved(

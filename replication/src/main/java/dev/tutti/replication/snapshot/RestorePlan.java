@@ -143,7 +143,7 @@ final class RestorePlan {
         }
         List<Grant> grants = role.grants().stream().filter(this::canGrant).toList();
         var creation = new RoleChange.CreateRole(role.name(), role.passwordHash(), role.isSuperuser());
-        return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithRights(creation, grants));
+        return List.of(grants.isEmpty() ? creation : new RoleChange.CreateRoleWithPermissions(creation, grants));
     }
 
     private boolean canGrant(Grant grant) {
@@ -175,7 +175,7 @@ final class RestorePlan {
             var target = metadata.getRole(role.name());
             for (Grant grant : role.grants()) {
                 if (target == null || !target.grants().contains(grant)) {
-                    warnings.add("Role " + role.name() + " lacks its right " + grant.right() + " on "
+                    warnings.add("Role " + role.name() + " lacks its right " + grant.permission() + " on "
                             + (grant.keyspace() == null ? "all keyspaces" : "keyspace " + grant.keyspace())
                             + (canGrant(grant)
                                     ? ", because an existing role is not changed"

@@ -78,9 +78,9 @@ public final class RestoreService {
         if (drops.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return cluster.waitUntilMembersAdopt(metadata.getEpoch()).thenAccept(silent -> {
-            if (!silent.isEmpty()) {
-                throw new SnapshotException("the nodes " + silent + " have not confirmed the drop of "
+        return cluster.waitUntilMembersApplyEpoch(metadata.getEpoch()).thenAccept(unresponsive -> {
+            if (!unresponsive.isEmpty()) {
+                throw new SnapshotException("the nodes " + unresponsive + " have not confirmed the drop of "
                         + String.join(" ", drops.getFirst().path())
                         + ". Repeat the restore once they are back or after tutti remove-node, or use --rename");
             }

@@ -140,7 +140,7 @@ final class RowRestorer {
     private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, int failureCount) {
         CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(
                 callback -> data.write(mutation, chooseConsistency(mutation.key()), callback));
-        // A replica may still hold the rows of the failed attempt, which the next one would stamp again.
+        // A replica may still hold the rows of the failed attempt, which the next one would assign another HLC time.
         return failureCount + 1 == MAX_WRITE_ATTEMPT_COUNT
                 ? attempt
                 : attempt.exceptionallyCompose(_ -> loop.delay(FIRST_RETRY_DELAY_NANOS << failureCount)

@@ -41,7 +41,7 @@ final class ShardCapture {
 
     private static final long CUT_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Each attempt adds this to the time for which a silent participant can delay requests. */
+    /** Each attempt adds this to the time for which an unresponsive participant can delay requests. */
     private static final long SUSPENSION_TIMEOUT_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final long MAX_SUSPENSION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
@@ -181,7 +181,7 @@ final class ShardCapture {
                 .filter(table -> table.keyspace().equals(selected.keyspace()))
                 .map(Table::id)
                 .toList();
-        return new ScanRequest(tableIds, BitSet.valueOf(selected.rangeBits()), ScanRequest.ALL_STAMPS, null);
+        return new ScanRequest(tableIds, BitSet.valueOf(selected.rangeBits()), ScanRequest.ALL_HLC_TIMES, null);
     }
 
     private int getKeyspaceId(KeyspaceRanges ranges) {

@@ -134,7 +134,7 @@ public final class SnapshotProtocol {
      * @param targets in the order of the catalog's tables
      * @param restoredRangeCounts by qualified table name, how many of the snapshot's ranges, from the first, are restored.
      *     It is {@link #ALL_RANGES} once the restore writes no more rows to any table.
-     * @param warnings name the rights that are not restored, and the keyspaces that have too few nodes
+     * @param warnings name the permissions that are not restored, and the keyspaces that have too few nodes
      */
     public record RestoreProgress(
             List<RestoreTarget> targets, Map<String, Integer> restoredRangeCounts, List<String> warnings) {

@@ -53,7 +53,7 @@ final class DeletionImporter {
     CompletableFuture<Void> apply(RowBatch batch, long batchPosition, boolean endsInsidePartition) {
         if (!isStarted) {
             isStarted = true;
-            adoptStagedRows();
+            takeStagedRows();
         }
         context.counters().receivedRowCount += batch.rowCount();
         var partitions = new ArrayList<Mutation>();
@@ -76,7 +76,7 @@ final class DeletionImporter {
     }
 
     /** The rows that were staged before the disk became full may include deletions, and already have their space. */
-    private void adoptStagedRows() {
+    private void takeStagedRows() {
         PartitionKey stagedKey = importer.getStagedKey();
         if (stagedKey != null) {
             openPartition = new PartitionContent(stagedKey);

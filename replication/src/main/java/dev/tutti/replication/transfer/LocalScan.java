@@ -24,7 +24,7 @@ public final class LocalScan {
     /** Fails with {@link StorageException} at a damaged block, which storage also reports. Call it on the shard's loop. */
     public static CompletableFuture<Void> readRanges(
             TransferContext context, List<Integer> tableIds, BitSet ranges, Purpose purpose) {
-        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null);
+        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
         return context.loop()
                 .getMemory()
                 .callReserved(

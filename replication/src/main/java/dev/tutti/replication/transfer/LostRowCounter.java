@@ -28,7 +28,7 @@ final class LostRowCounter {
 
     void visitRow(PartitionKey key, RowCursor row) {
         for (atom.reset(row); atom.next(); ) {
-            if (atom.stamp() > garbage.watermark() || PurgeTime.compute(atom) <= garbage.maxHorizonMicros()) {
+            if (atom.hlcTime() > garbage.watermark() || PurgeTime.compute(atom) <= garbage.maxHorizonMicros()) {
                 recentPartitions.add(key);
                 return;
             }

@@ -1,5 +1,7 @@
 package dev.tutti.replication.transfer;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+
 /** Why rows are transferred, which decides their priority and how finely they are compared. */
 public enum Purpose {
     READ_REPAIR(8),
@@ -8,7 +10,8 @@ public enum Purpose {
     CATCH_UP(8),
     /** A repair or a snapshot without which a range has no read quorum. */
     RECOVERY(8),
-    FILL(64),
+    @JsonProperty("FILL")
+    BOOTSTRAP(64),
     AUDIT(256);
 
     private final int rowsPerLeaf;
@@ -27,7 +30,7 @@ public enum Purpose {
      * evicts.
      */
     boolean prefersFiles() {
-        return this == CATCH_UP || this == RECOVERY || this == FILL;
+        return this == CATCH_UP || this == RECOVERY || this == BOOTSTRAP;
     }
 
     /** A leaf costs 8 bytes, and one that differs costs 8 more for each of its rows. */

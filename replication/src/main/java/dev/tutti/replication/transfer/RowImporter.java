@@ -80,7 +80,7 @@ final class RowImporter implements WriteCallback {
     boolean isLimitedToDeletions(RowBatch batch) {
         return context.storage().isDiskFull()
                 && !commitsAtOnce
-                && scope.purpose() != Purpose.FILL
+                && scope.purpose() != Purpose.BOOTSTRAP
                 && !mayUseDiskReserve(receivedBytes + batch.sizeBytes());
     }
 

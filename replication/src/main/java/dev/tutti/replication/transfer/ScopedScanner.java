@@ -8,8 +8,8 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.StorageException;
+import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.MergedRows;
-import dev.tutti.storage.rows.RowFilter;
 import dev.tutti.storage.rows.RowIterator;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -28,9 +28,9 @@ final class ScopedScanner implements AutoCloseable {
 
     private final TransferScope scope;
     private final int rangeCount;
-    private final long lowestMinStamp;
+    private final long lowestMinHlcTime;
     private final PartitionScanner scanner;
-    private final RowFilter filter = new RowFilter();
+    private final AtomFilter filter = new AtomFilter();
     private final Predicate<AtomCursor> atomFilter = this::isSelected;
 
     private final SelectedRows selectedRows = new SelectedRows();
@@ -43,7 +43,7 @@ final class ScopedScanner implements AutoCloseable {
     private boolean isFirstRow;
     private boolean isExhausted;
     private long partitionHash;
-    private long minStamp;
+    private long minHlcTime;
 
     ScopedScanner(TransferContext context, TransferScope scope) {
         this(context, scope, context.storage().openScanner(scope.toScanRequest()));
@@ -55,7 +55,7 @@ final class ScopedScanner implements AutoCloseable {
         this.scanner = scanner;
         rangeCount = context.rangeCount();
         rows = new MergedRows(Math.ceilDiv(context.settings().pageBytes(), FRAGMENTS_PER_PAGE)).enablePauses();
-        lowestMinStamp = scope.getLowestMinStamp();
+        lowestMinHlcTime = scope.getLowestMinHlcTime();
         maxSkippedBytes = (long) SKIPPED_PAGES_PER_PAUSE * context.settings().pageBytes();
         scanner.includeSkippedRows();
     }
@@ -171,7 +171,7 @@ final class ScopedScanner implements AutoCloseable {
         isFirstRow = true;
         beginRows();
         partitionHash = Bytes.computeHash(key.bytes()) + key.tableId();
-        minStamp = scope.minStamps()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
+        minHlcTime = scope.minHlcTimes()[Arrays.binarySearch(scope.ranges(), Tokens.getRange(key.token(), rangeCount))];
     }
 
     /** The selected atoms of the scanner's partition, up to the next pause between rows. */
@@ -219,7 +219,7 @@ final class ScopedScanner implements AutoCloseable {
         }
 
         private boolean selectAtoms(RowCursor storedRow) {
-            RowCursor selected = minStamp == lowestMinStamp && scope.garbage() == null
+            RowCursor selected = minHlcTime == lowestMinHlcTime && scope.garbage() == null
                     ? storedRow
                     : filter.filterRow(storedRow, atomFilter);
             row = selected == null ? row : selected;
@@ -238,12 +238,12 @@ final class ScopedScanner implements AutoCloseable {
 
     private boolean isSelected(AtomCursor atom) {
         TransferScope.Garbage garbage = scope.garbage();
-        return atom.stamp() > minStamp && (garbage == null || !isGarbage(atom, garbage));
+        return atom.hlcTime() > minHlcTime && (garbage == null || !isGarbage(atom, garbage));
     }
 
     private static boolean isGarbage(AtomCursor atom, TransferScope.Garbage garbage) {
         return PurgeTime.compute(atom) <= garbage.horizonMicros()
-                || (atom.stamp() <= garbage.watermark() && PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros()))
+                || (atom.hlcTime() <= garbage.watermark() && PurgeTime.isExpiredAt(atom, garbage.maxExpiryMicros()))
                 || garbage.droppedColumnIds().contains(atom.columnId());
     }
 }

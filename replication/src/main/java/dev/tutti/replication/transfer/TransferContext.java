@@ -46,7 +46,7 @@ public record TransferContext(
     private static JobKind getJobKind(Purpose purpose) {
         return switch (purpose) {
             case READ_REPAIR, REPAIR, CATCH_UP, RECOVERY -> JobKind.REPAIR;
-            case FILL -> JobKind.MOVE;
+            case BOOTSTRAP -> JobKind.MOVE;
             case AUDIT -> JobKind.AUDIT;
         };
     }

@@ -1,5 +1,6 @@
 package dev.tutti.replication.transfer;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.storage.ScanRequest;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Selects the atoms that a transfer compares. Both ends scan the same scope.
  *
  * @param ranges ascending
- * @param minStamps per index of ranges: only atoms with a greater stamp are selected. There is no upper bound, or an
- *     atom that a later one has overwritten would escape.
+ * @param minHlcTimes per index of ranges: only atoms with a greater HLC time are selected. There is no upper bound, or
+ *     an atom that a later one has overwritten would escape.
  * @param partition if not null, the only partition that is selected
  * @param garbage if not null, what to leave out because compaction may have removed it from only one end
  */
@@ -21,16 +22,16 @@ public record TransferScope(
         Purpose purpose,
         List<Integer> tableIds,
         int[] ranges,
-        long[] minStamps,
+        @JsonProperty("minStamps") long[] minHlcTimes,
         @Nullable PartitionKey partition,
         @Nullable Garbage garbage) {
     /**
-     * The dead atoms whose stamp, timestamp and expiry are at or below horizonMicros, and dropped columns.
+     * The dead atoms whose HLC time, timestamp and expiry are at or below horizonMicros, and dropped columns.
      *
      * @param watermark the lowest watermark of the ranges, from which horizonMicros follows
      * @param maxHorizonMicros the highest horizon of any of the ranges, under this or an earlier grace period
-     * @param maxExpiryMicros cells with an expiry at or below it are garbage if their stamp is at or below watermark.
-     *     The receiver may lack a later write, and must not get only its other cells.
+     * @param maxExpiryMicros cells with an expiry at or below it are garbage if their HLC time is at or below
+     *     watermark. The receiver may lack a later write, and must not get only its other cells.
      */
     public record Garbage(
             long watermark,
@@ -39,27 +40,29 @@ public record TransferScope(
             long maxExpiryMicros,
             List<Integer> droppedColumnIds) {}
 
-    public TransferScope withMinStamps(long[] newMinStamps) {
-        return new TransferScope(purpose, tableIds, ranges, newMinStamps, partition, garbage);
+    public TransferScope withMinHlcTimes(long[] newMinHlcTimes) {
+        return new TransferScope(purpose, tableIds, ranges, newMinHlcTimes, partition, garbage);
     }
 
     /** Returns a request that selects at least the atoms of this scope. */
     public ScanRequest toScanRequest() {
-        long lowestMinStamp = getLowestMinStamp();
+        long lowestMinHlcTime = getLowestMinHlcTime();
         PartitionKey afterKey =
                 partition == null ? null : new PartitionKey(partition.tableId(), partition.token(), Bytes.EMPTY);
-        // Stamps are positive, and without a bound storage does not parse the atoms.
+        // HLC times are positive, and without a bound storage does not parse the atoms.
         return new ScanRequest(
-                tableIds, getRangeSet(), lowestMinStamp > 0 ? lowestMinStamp : ScanRequest.ALL_STAMPS, afterKey);
+                tableIds, getRangeSet(), lowestMinHlcTime > 0 ? lowestMinHlcTime : ScanRequest.ALL_HLC_TIMES, afterKey);
     }
 
-    long getLowestMinStamp() {
-        return Arrays.stream(minStamps).min().orElseThrow();
+    long getLowestMinHlcTime() {
+        return Arrays.stream(minHlcTimes).min().orElseThrow();
     }
 
     /** Returns whether every atom of the tables and ranges is selected. */
     boolean selectsAllAtoms() {
-        return partition == null && garbage == null && Arrays.stream(minStamps).allMatch(stamp -> stamp <= 0);
+        return partition == null
+                && garbage == null
+                && Arrays.stream(minHlcTimes).allMatch(hlcTime -> hlcTime <= 0);
     }
 
     BitSet getRangeSet() {

@@ -16,14 +16,14 @@ final class AnswerComparison {
     private AnswerComparison() {}
 
     /**
-     * Returns whether each answer has, or supersedes, every atom of the others with a stamp up to maxStamp: merging
-     * those into it must not change its live atoms. Rows beyond the answers' nearest boundary are ignored.
+     * Returns whether each answer has, or supersedes, every atom of the others with an HLC time up to maxHlcTime:
+     * merging those into it must not change its live atoms. Rows beyond the answers' nearest boundary are ignored.
      */
-    static boolean hasCompleteCopies(ReadCommand command, List<ReadResult> answers, long maxStamp) {
+    static boolean hasCompleteReplicas(ReadCommand command, List<ReadResult> answers, long maxHlcTime) {
         byte[] endKey = Objects.requireNonNullElse(command.findNearestBoundary(answers), RowSlice.ALL.end());
         var merger = new RowMerger();
         byte[] required = merger.mergeRowLists(answers.stream()
-                .map(answer -> selectAtoms(answer.rows(), maxStamp))
+                .map(answer -> selectAtoms(answer.rows(), maxHlcTime))
                 .toList());
         return answers.stream()
                 .map(ReadResult::rows)
@@ -31,10 +31,10 @@ final class AnswerComparison {
                         == hashLiveAtoms(merger.mergeRowLists(rows, required), endKey, command.nowSeconds()));
     }
 
-    private static byte[] selectAtoms(byte[] rows, long maxStamp) {
+    private static byte[] selectAtoms(byte[] rows, long maxHlcTime) {
         var selected = new RowListWriter();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
-            selected.copyRow(row, atom -> atom.stamp() <= maxStamp);
+            selected.copyRow(row, atom -> atom.hlcTime() <= maxHlcTime);
         }
         return selected.output().toByteArray();
     }

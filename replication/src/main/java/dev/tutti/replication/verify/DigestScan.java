@@ -35,7 +35,7 @@ final class DigestScan {
     private final AtomCursor atom = new AtomCursor();
     private final List<PartitionDigest> digests = new ArrayList<>();
     private final long lastToken;
-    private final long maxStamp;
+    private final long maxHlcTime;
     private int pageBytes;
     private long scannedBytes;
     private boolean isInPartition;
@@ -50,14 +50,14 @@ final class DigestScan {
         liveFilter = candidate -> candidate.isLive(request.nowSeconds())
                 && !request.hiddenColumnIds().contains(candidate.columnId());
         lastToken = request.lastToken();
-        maxStamp = request.maxStamp();
+        maxHlcTime = request.maxHlcTime();
     }
 
     static CompletableFuture<DigestPage> computePage(ShardContext shard, DigestRequest request) {
         var scope = new ScanRequest(
                 List.of(request.tableId()),
                 BitSet.valueOf(request.rangeWords()),
-                ScanRequest.ALL_STAMPS,
+                ScanRequest.ALL_HLC_TIMES,
                 request.afterKey());
         // The scanner opens after the grant, since it retains memtables.
         return shard.loop()
@@ -107,7 +107,7 @@ final class DigestScan {
         long keyHash = row.computeKeyHash();
         for (atom.reset(row); atom.next(); ) {
             if (liveFilter.test(atom)) {
-                hash += atom.stamp() <= maxStamp ? atom.computeHash(keyHash) : 0;
+                hash += atom.hlcTime() <= maxHlcTime ? atom.computeHash(keyHash) : 0;
                 rowCount += rowCount > 0 && keyHash == lastLiveKeyHash ? 0 : 1;
                 lastLiveKeyHash = keyHash;
             }

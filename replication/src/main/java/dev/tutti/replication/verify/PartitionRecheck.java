@@ -63,7 +63,8 @@ final class PartitionRecheck {
     private CompletableFuture<Boolean> compareAnswers(List<ReadResult> answers, boolean isSettled) {
         return shard.scheduler()
                 .runBlocking(
-                        JobKind.AUDIT, () -> AnswerComparison.hasCompleteCopies(command, answers, cutoff.maxStamp()))
+                        JobKind.AUDIT,
+                        () -> AnswerComparison.hasCompleteReplicas(command, answers, cutoff.maxHlcTime()))
                 .thenCompose(isComplete -> {
                     if (!isComplete) {
                         return isSettled
@@ -93,7 +94,7 @@ final class PartitionRecheck {
                 new PartitionKey(key.tableId(), key.token(), Bytes.EMPTY),
                 key.token(),
                 command.nowSeconds(),
-                cutoff.maxStamp(),
+                cutoff.maxHlcTime(),
                 command.hiddenColumnIds(),
                 shard.loop().getRandom().nextLong());
         return Futures.collect(replicas.stream()

@@ -79,7 +79,7 @@ final class ReplicaComparison {
                 afterKey,
                 Long.MAX_VALUE,
                 getNowSeconds(),
-                cutoff.maxStamp(),
+                cutoff.maxHlcTime(),
                 table.droppedColumnIds(),
                 shard.loop().getRandom().nextLong());
         return Futures.collect(replicas.stream()

@@ -1,5 +1,6 @@
 package dev.tutti.replication.verify;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.data.PartitionKey;
@@ -27,11 +28,13 @@ final class VerifyProtocol {
             @Nullable PartitionKey afterKey,
             long lastToken,
             long nowSeconds,
-            long maxStamp,
+            @JsonProperty("maxStamp") long maxHlcTime,
             List<Integer> hiddenColumnIds,
             @Nullable Long scanId) {}
 
-    /** A hash of a partition's live atoms up to {@link DigestRequest#maxStamp}, and the number of all its live rows. */
+    /**
+     * A hash of a partition's live atoms up to {@link DigestRequest#maxHlcTime}, and the number of all its live rows.
+     */
     record PartitionDigest(PartitionKey key, long hash, long rowCount) {}
 
     /**

@@ -10,7 +10,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.ClockMonitor;
 import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.marker.DiskMarker;
-import dev.tutti.cluster.marker.MarkerVoter;
+import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnKind;
@@ -30,16 +30,16 @@ import dev.tutti.replication.TestRows;
 import dev.tutti.replication.convergence.pull.Pull;
 import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.purge.PurgeRules;
-import dev.tutti.replication.convergence.recovery.MarkerChecks;
+import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
 import dev.tutti.replication.convergence.round.RoundResponder;
 import dev.tutti.replication.convergence.round.RoundRunner;
-import dev.tutti.replication.convergence.round.Sealer;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.replication.transfer.TransferContext;
@@ -65,7 +65,7 @@ import java.util.stream.IntStream;
 
 /**
  * The convergence state of one of two nodes that both replicate every range, on real storage and a simulated network.
- * It has no ticks: a test runs each seal, round and pull itself.
+ * It has no ticks: a test runs each closed timestamp, round and pull itself.
  */
 public final class TestShard {
     public static final int RANGE_COUNT = 4;
@@ -78,7 +78,7 @@ public final class TestShard {
     public final ConvergenceContext context;
     public final ReplicaTable table;
     public final PurgeRules purgeRules;
-    public final Sealer sealer;
+    public final ClosedTimestampPublisher closedTimestampPublisher;
     public final Pull.Factory pullFactory;
 
     private final Simulation simulation;
@@ -113,28 +113,28 @@ public final class TestShard {
         context = new ConvergenceContext(SETTINGS, transfer, createCluster(loop, nodeId, startKind), () -> metadata);
         store = new StateStore(storage);
         table = new ReplicaTable(context, 1);
-        var markerChecks = new MarkerChecks(context.cluster(), loop.getClock(), SETTINGS, 1);
+        var markerChecks = new DiskMarkerChecks(context.cluster(), loop.getClock(), SETTINGS, 1);
         rollbacks = new RollbackDetector(
                 context,
                 table,
                 store,
                 new NodeDisk(DiskMarker.createVolatile(), 0, markerChecks, new NoVoter(), trustsTimedProofs));
         purgeRules = new PurgeRules(context, table);
-        sealer = new Sealer(context, table, store, purgeRules);
-        rounds = new RoundRunner(context, table, store, sealer, rollbacks, () -> false, () -> {});
+        closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
+        rounds = new RoundRunner(context, table, store, closedTimestampPublisher, rollbacks, () -> false, () -> {});
         pullFactory = new Pull.Factory(context, table, store);
-        table.update(sealer.getDurableSeal(), _ -> {});
+        table.update(closedTimestampPublisher.getDurableClosedTimestamp(), _ -> {});
         call(rollbacks::recordStart);
-        var responderContext = new ResponderContext(context, table, sealer, purgeRules, rollbacks);
+        var responderContext = new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks);
         new RoundResponder(responderContext).start(_ -> {});
         new PullResponder(responderContext).start();
     }
 
-    /** Lets the seals pass every write so far, and runs rounds until each shard has compared its totals. */
-    public static void sealAndCompare(TestShard... shards) {
+    /** Lets the closed timestamps pass every write so far, and runs rounds until each shard has compared its totals. */
+    public static void closeAndCompare(TestShard... shards) {
         shards[0].simulation.runFor(SETTINGS.sealMargin().multipliedBy(2));
         for (TestShard shard : shards) {
-            shard.call(shard.sealer::advance);
+            shard.call(shard.closedTimestampPublisher::advance);
         }
         // The first round checks the disk, and the second learns the peer's restart token.
         for (int round = 0; round < 3; round++) {
@@ -158,9 +158,10 @@ public final class TestShard {
         simulation.runUntil(() -> !rollbacks.mayHaveLostEpoch());
     }
 
-    /** Raises each replica's stamps as far as its links allow, and makes them durable. */
+    /** Raises each replica's HLC times as far as its links allow, and makes them durable. */
     public void advanceWatermarks() {
-        table.getReplicas().forEach(replica -> replica.advanceWatermarks(sealer.getDurableSeal()));
+        table.getReplicas()
+                .forEach(replica -> replica.advanceWatermarks(closedTimestampPublisher.getDurableClosedTimestamp()));
         saveReplicas();
     }
 
@@ -169,10 +170,10 @@ public final class TestShard {
     }
 
     /** Applies the change on this shard only. */
-    public void adoptChange(MetadataChange change) {
+    public void applyChangeAndEpoch(MetadataChange change) {
         metadata = applyChange(metadata, context.loop().getClock().getWallMicros(), change);
         purgeRules.onMetadataChanged();
-        table.update(sealer.getDurableSeal(), _ -> {});
+        table.update(closedTimestampPublisher.getDurableClosedTimestamp(), _ -> {});
     }
 
     public TableMetadata getTable() {
@@ -183,27 +184,27 @@ public final class TestShard {
         return table.getReplicas().get(range);
     }
 
-    public Link getLink(int range) {
+    public ReplicaLink getLink(int range) {
         return getReplica(range).getLinks().getFirst();
     }
 
-    /** Returns a write to the range's first partition, stamped now. */
+    /** Returns a write to the range's first partition, with the current HLC time. */
     public Mutation createWrite(int range) {
-        long stamp = context.sealClock().getMicros();
+        long hlcTime = context.closedTimestampClock().getMicros();
         PartitionKey key = IntStream.range(0, Byte.MAX_VALUE)
                 .mapToObj(index -> PartitionKey.of(getTable().id(), new byte[] {(byte) index}))
                 .filter(candidate -> Tokens.getRange(candidate.token(), RANGE_COUNT) == range)
                 .findFirst()
                 .orElseThrow();
-        var mutation = new Mutation(key, TestRows.createRows(stamp));
-        mutation.assignStamp(stamp);
+        var mutation = new Mutation(key, TestRows.createRows(hlcTime));
+        mutation.assignHlcTime(hlcTime);
         return mutation;
     }
 
     /** Stores the write, and adds it to its range's total. */
     public void admitWrite(Mutation mutation) {
         int range = Tokens.getRange(mutation.key().token(), RANGE_COUNT);
-        getReplica(range).keyspace.sums.add(range, mutation.computeTimes().minStamp(), mutation.computeHash());
+        getReplica(range).keyspace.sums.add(range, mutation.computeTimes().minHlcTime(), mutation.computeHash());
         var durability = new CompletableFuture<Boolean>();
         call(() -> {
             context.storage().write(mutation, new WriteCallback() {
@@ -233,7 +234,7 @@ public final class TestShard {
                 .rows();
     }
 
-    private static final class NoVoter implements MarkerVoter {
+    private static final class NoVoter implements DiskMarkerVoter {
         @Override
         public void confirmVotes(BooleanSupplier isProofValid) {}
 
@@ -249,7 +250,7 @@ public final class TestShard {
         // No peer confirms this clock, and an untrusted one purges nothing.
         monitor.setOnlyMember(true);
         var clock = new ClusterClock(loop.getClock(), monitor, maxOffset);
-        clock.adoptPeerEstimate(loop.getClock().getWallMicros());
+        clock.acceptPeerEstimate(loop.getClock().getWallMicros());
         return (ClusterService) Proxy.newProxyInstance(
                 ClusterService.class.getClassLoader(),
                 new Class<?>[] {ClusterService.class},

@@ -68,7 +68,7 @@ class HintQueueTest {
                 Atoms.FIRST_USER_COLUMN, null, timestamp, Atoms.NO_EXPIRY, new byte[VALUE_BYTES], 0, VALUE_BYTES);
         writer.endRow();
         var mutation = new Mutation(createKey(keyIndex), writer.output().toByteArray());
-        mutation.assignStamp(timestamp);
+        mutation.assignHlcTime(timestamp);
         return mutation;
     }
 }

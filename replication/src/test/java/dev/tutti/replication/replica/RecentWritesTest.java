@@ -41,9 +41,9 @@ class RecentWritesTest {
 
     @Test
     void waitsOnlyForPendingWriteThatHasExpectedAtom() {
-        long stamp = TIMES.maxStamp();
+        long hlcTime = TIMES.maxHlcTime();
         writes.recordAdmission(KEY, TIMES);
-        writes.recordAdmission(KEY, new Mutation.Times(30, 30, stamp + 1, stamp + 1));
+        writes.recordAdmission(KEY, new Mutation.Times(30, 30, hlcTime + 1, hlcTime + 1));
         assertThat(writes.mayHavePendingWrite(KEY, createRows(20))).isTrue();
 
         writes.recordCompletion(new Mutation(KEY, createRows(20, 20)));

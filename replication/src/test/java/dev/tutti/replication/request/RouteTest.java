@@ -136,9 +136,10 @@ class RouteTest {
                 new Replication(Replication.Strategy.SIMPLE, factor),
                 1,
                 RangeTable.generate(1, _ -> replicas));
-        Peer[] peers = Arrays.stream(replicas.members())
-                .mapToObj(nodeId -> new Peer(nodeId, nodeId, new Endpoint("10.0.0." + nodeId, 0), LOCAL_NODE_ID, 0))
-                .toArray(Peer[]::new);
+        CoordinatorPeer[] peers = Arrays.stream(replicas.members())
+                .mapToObj(nodeId ->
+                        new CoordinatorPeer(nodeId, nodeId, new Endpoint("10.0.0." + nodeId, 0), LOCAL_NODE_ID, 0))
+                .toArray(CoordinatorPeer[]::new);
         return new Route(new Fence(1, 1, 1), keyspace, replicas, peers, LOCAL_NODE_ID, new long[1]);
     }
 }

@@ -120,7 +120,7 @@ final class PartCopyTest {
     void refusesUnnamedViewOfAnotherShardWithTheSameFiles() throws IOException {
         Manifest original = links.usePart(PART_NAME).manifest();
         Manifest resharded = Manifest.createEmpty(original.layout(), 0)
-                .adoptFiles(original, BitSet.valueOf(new long[] {1}), id -> id);
+                .importFiles(original, BitSet.valueOf(new long[] {1}), id -> id);
         new SavedView(resharded, List.of(FILE_NAME)).write(fileSystem, DIRECTORY.getPart(PART_NAME));
 
         assertThat(readView(PART_NAME, 0).fileNames()).containsExactly(FILE_NAME);
@@ -228,7 +228,7 @@ final class PartCopyTest {
         Manifest single = links.usePart(PART_NAME).manifest();
         var ranges = new BitSet();
         ranges.set(0, 8);
-        var view = new SavedView(single.adoptFiles(single, ranges, id -> id + 1), List.of(FILE_NAME, FILE_NAME));
+        var view = new SavedView(single.importFiles(single, ranges, id -> id + 1), List.of(FILE_NAME, FILE_NAME));
         Path path = links.getPath(PART_NAME, FILE_NAME);
 
         links.linkPart("0-2", new CapturedView(view, List.of(path, path)));

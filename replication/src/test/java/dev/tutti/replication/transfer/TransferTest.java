@@ -174,7 +174,7 @@ class TransferTest {
     void repairsServingReplicaThroughLogUpToLimit() {
         writePartitions(sender, 2_000, _ -> true);
         var scope = new TransferScope(
-                Purpose.REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), ALL_ATOMS.minStamps(), null, null);
+                Purpose.REPAIR, List.of(TABLE_ID), ALL_ATOMS.ranges(), ALL_ATOMS.minHlcTimes(), null, null);
 
         simulation.await(pull(scope, _ -> {}));
 
@@ -325,7 +325,7 @@ class TransferTest {
     /** The live elements give the file a timestamp above the delete's, so its index cannot skip the dead ones. */
     @ParameterizedTest
     @ValueSource(longs = {0, 20})
-    void pausesWithinDeletedElementsWithoutChangingFragments(long minStamp) throws StorageException {
+    void pausesWithinDeletedElementsWithoutChangingFragments(long minHlcTime) throws StorageException {
         IntPredicate isLive = index -> index % 1_000 >= 990;
         write(
                 sender,
@@ -334,7 +334,7 @@ class TransferTest {
                         .toList());
         simulation.await(sender.storage().flush());
         write(sender, List.of(createDelete(0, COLLECTION_ROW_KEY, 20)));
-        TransferScope scope = createScope(minStamp, minStamp);
+        TransferScope scope = createScope(minHlcTime, minHlcTime);
 
         PartitionScanner stored = sender.storage().openScanner(scope.toScanRequest());
         try (var scanner = new ScopedScanner(sender, scope, stored)) {
@@ -465,7 +465,7 @@ class TransferTest {
             writer.endRow();
         }
         var mutation = new Mutation(createWrite(0, 0, 10).key(), writer.output().toByteArray());
-        mutation.assignStamp(10);
+        mutation.assignHlcTime(10);
         write(sender, List.of(mutation));
         var garbage = new TransferScope.Garbage(20, 20, 20, 1_000_000, List.of());
 
@@ -484,7 +484,7 @@ class TransferTest {
         writer.writeCell(Atoms.FIRST_USER_COLUMN + 1, null, 30, 1, new byte[1], 0, 1);
         writer.endRow();
         var mutation = new Mutation(createWrite(0, 0, 30).key(), writer.output().toByteArray());
-        mutation.assignStamp(30);
+        mutation.assignHlcTime(30);
         write(sender, List.of(mutation));
         var garbage = new TransferScope.Garbage(20, 20, 20, 1_000_000, List.of());
 
@@ -530,32 +530,32 @@ class TransferTest {
                         .toList());
     }
 
-    private static Mutation createElement(int index, long stamp) {
+    private static Mutation createElement(int index, long hlcTime) {
         var value = new byte[1_000];
         new Random(index).nextBytes(value);
         byte[] path = new ByteWriter().writeInt(index).toByteArray();
         var writer = new RowListWriter();
         writer.beginRow(COLLECTION_ROW_KEY);
-        writer.writeCell(Atoms.FIRST_USER_COLUMN, path, stamp, Atoms.NO_EXPIRY, value, 0, value.length);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, path, hlcTime, Atoms.NO_EXPIRY, value, 0, value.length);
         writer.endRow();
         var mutation =
-                new Mutation(createWrite(0, 0, stamp).key(), writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+                new Mutation(createWrite(0, 0, hlcTime).key(), writer.output().toByteArray());
+        mutation.assignHlcTime(hlcTime);
         return mutation;
     }
 
-    private static Mutation createPartitionDelete(int partition, long stamp) {
-        return createDelete(partition, RowKeys.getPartitionTombstoneKey(), stamp);
+    private static Mutation createPartitionDelete(int partition, long hlcTime) {
+        return createDelete(partition, RowKeys.getPartitionTombstoneKey(), hlcTime);
     }
 
-    private static Mutation createDelete(int partition, byte[] rowKey, long stamp) {
+    private static Mutation createDelete(int partition, byte[] rowKey, long hlcTime) {
         var writer = new RowListWriter();
         writer.beginRow(rowKey);
-        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, stamp);
+        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, hlcTime);
         writer.endRow();
         var mutation = new Mutation(
-                createWrite(partition, 0, stamp).key(), writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+                createWrite(partition, 0, hlcTime).key(), writer.output().toByteArray());
+        mutation.assignHlcTime(hlcTime);
         return mutation;
     }
 
@@ -635,22 +635,22 @@ class TransferTest {
         }));
     }
 
-    private static TransferScope createScope(long... minStamps) {
-        return new TransferScope(Purpose.CATCH_UP, List.of(TABLE_ID), new int[] {0, 1}, minStamps, null, null);
+    private static TransferScope createScope(long... minHlcTimes) {
+        return new TransferScope(Purpose.CATCH_UP, List.of(TABLE_ID), new int[] {0, 1}, minHlcTimes, null, null);
     }
 
-    private static Mutation createWrite(int partition, int row, long stamp) {
-        return createWrite(partition, row, stamp, new byte[VALUE_BYTES]);
+    private static Mutation createWrite(int partition, int row, long hlcTime) {
+        return createWrite(partition, row, hlcTime, new byte[VALUE_BYTES]);
     }
 
-    private static Mutation createWrite(int partition, int row, long stamp, byte[] value) {
+    private static Mutation createWrite(int partition, int row, long hlcTime, byte[] value) {
         var writer = new RowListWriter();
         writer.beginRow(RowKeys.createRegularKey(new ByteWriter().writeInt(row).toByteArray()));
-        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, stamp, Atoms.NO_EXPIRY, value, 0, value.length);
+        writer.writeCell(Atoms.FIRST_USER_COLUMN, null, hlcTime, Atoms.NO_EXPIRY, value, 0, value.length);
         writer.endRow();
         var key = PartitionKey.of(TABLE_ID, new ByteWriter().writeInt(partition).toByteArray());
         var mutation = new Mutation(key, writer.output().toByteArray());
-        mutation.assignStamp(stamp);
+        mutation.assignHlcTime(hlcTime);
         return mutation;
     }
 

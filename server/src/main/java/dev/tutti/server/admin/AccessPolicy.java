@@ -6,7 +6,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.UNAUTHORIZED;
 import static io.netty.handler.codec.http.HttpResponseStatus.UNSUPPORTED_MEDIA_TYPE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.tutti.server.admin.Route.Access;
+import dev.tutti.server.admin.HttpRoute.Access;
 import dev.tutti.server.security.NodeCredentials.Account;
 import dev.tutti.server.security.PasswordAuthenticator;
 import io.netty.handler.codec.http.HttpHeaderNames;

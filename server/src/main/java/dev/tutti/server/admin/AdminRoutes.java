@@ -11,13 +11,13 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.replication.snapshot.RestoreService;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.VerifyReport;
-import dev.tutti.server.admin.Route.Access;
+import dev.tutti.server.admin.HttpRoute.Access;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminEndpoint.Empty;
 import dev.tutti.server.api.AdminException;
-import dev.tutti.server.api.NodeState;
 import dev.tutti.server.api.Placement;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.config.NodeOptions;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
@@ -47,7 +47,7 @@ final class AdminRoutes {
         this.target = target;
     }
 
-    static List<Route> createRoutes(AdminTarget target) {
+    static List<HttpRoute> createRoutes(AdminTarget target) {
         var routes = new AdminRoutes(target);
         return Stream.of(
                         routes.createQueries(),
@@ -58,23 +58,25 @@ final class AdminRoutes {
                 .toList();
     }
 
-    private List<Route> createQueries() {
+    private List<HttpRoute> createQueries() {
         return List.of(
-                new Route("/health/live", Access.PUBLIC, _ -> HttpReply.ofJson(Map.of("state", target.getState()))),
-                new Route(AdminClient.READINESS_PATH, Access.PUBLIC, _ -> reportReadiness()),
-                new Route(AdminClient.METRICS_PATH, Access.QUERY, _ -> reportMetrics()),
-                Route.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getClusterStatus()),
-                Route.ofEndpoint(AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
-                Route.ofEndpoint(AdminEndpoint.HISTORY, _ -> target.getMonitor().getHistory()),
-                Route.ofEndpoint(
+                new HttpRoute("/health/live", Access.PUBLIC, _ -> HttpReply.ofJson(Map.of("state", target.getState()))),
+                new HttpRoute(AdminClient.READINESS_PATH, Access.PUBLIC, _ -> reportReadiness()),
+                new HttpRoute(AdminClient.METRICS_PATH, Access.QUERY, _ -> reportMetrics()),
+                HttpRoute.ofEndpoint(AdminEndpoint.STATUS, _ -> target.getClusterStatus()),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.NODE, _ -> target.getMonitor().getNodeReport()),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.HISTORY, _ -> target.getMonitor().getHistory()),
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.REQUESTS, _ -> target.getMonitor().getRequestReport()));
     }
 
-    private List<Route> createCommands() {
+    private List<HttpRoute> createCommands() {
         return List.of(
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.VERIFY, _ -> target.getDataNode().verify().thenApply(AdminRoutes::convertReport)),
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.PLACEMENT,
                         request -> CompletableFuture.completedFuture(
                                 Placement.compute(getCluster().getMetadata(), request.keyspace()))),
@@ -108,24 +110,24 @@ final class AdminRoutes {
                 }));
     }
 
-    private List<Route> createSnapshotCommands() {
+    private List<HttpRoute> createSnapshotCommands() {
         Supplier<SnapshotService> snapshots = () -> target.getDataNode().getSnapshots();
         Supplier<RestoreService> restores = () -> target.getDataNode().getRestores();
         return List.of(
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.SNAPSHOT_SOURCE, _ -> snapshots.get().describeSource()),
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.PLAN_SNAPSHOT, request -> snapshots.get().createPlan(request)),
                 createLoggedRoute(
                         AdminEndpoint.CAPTURE_SNAPSHOT,
                         request -> snapshots.get().capture(request)),
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.COPY_SNAPSHOT, request -> snapshots.get().copy(request)),
                 createLoggedRoute(
                         AdminEndpoint.BEGIN_RESTORE, request -> restores.get().beginRestore(request)),
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.IMPORT_PART, request -> restores.get().importPart(request)),
-                Route.ofEndpoint(
+                HttpRoute.ofEndpoint(
                         AdminEndpoint.IMPORT_PAGE,
                         request -> restores.get().importPage(request).thenApply(_ -> new Empty())),
                 createCommand(
@@ -137,22 +139,22 @@ final class AdminRoutes {
     }
 
     /** Commands change the node or the cluster, so each one is logged. */
-    private static <Q> Route createCommand(
+    private static <Q> HttpRoute createCommand(
             AdminEndpoint<Q, Empty> endpoint, Function<Q, CompletableFuture<?>> operation) {
         return createLoggedRoute(endpoint, request -> operation.apply(request).thenApply(_ -> new Empty()));
     }
 
-    private static <Q, R> Route createLoggedRoute(
+    private static <Q, R> HttpRoute createLoggedRoute(
             AdminEndpoint<Q, R> endpoint, Function<Q, CompletableFuture<R>> operation) {
-        return Route.ofEndpoint(endpoint, request -> {
+        return HttpRoute.ofEndpoint(endpoint, request -> {
             LOGGER.info("Running the admin command {}", endpoint.path());
             return operation.apply(request);
         });
     }
 
     private HttpReply reportReadiness() {
-        NodeState state = target.getState();
-        if (state != NodeState.SERVING) {
+        ProcessState state = target.getState();
+        if (state != ProcessState.SERVING) {
             return HttpReply.ofFailure(SERVICE_UNAVAILABLE, "the node is " + state);
         }
         DataNode node = target.getDataNode();

@@ -23,18 +23,18 @@ public final class AdminServer {
     private final AdminSettings settings;
     private final Tls tls;
     private final AccessPolicy policy;
-    private final Map<String, Route> routes;
+    private final Map<String, HttpRoute> routes;
     private final ConnectionLimiter limiter;
 
     public AdminServer(AdminSettings settings, Tls tls, PasswordAuthenticator authenticator, AdminTarget target) {
         this(settings, tls, authenticator, AdminRoutes.createRoutes(target));
     }
 
-    AdminServer(AdminSettings settings, Tls tls, PasswordAuthenticator authenticator, List<Route> routes) {
+    AdminServer(AdminSettings settings, Tls tls, PasswordAuthenticator authenticator, List<HttpRoute> routes) {
         this.settings = settings;
         this.tls = tls;
         policy = new AccessPolicy(settings.allowedHosts(), authenticator);
-        this.routes = routes.stream().collect(Collectors.toUnmodifiableMap(Route::path, Function.identity()));
+        this.routes = routes.stream().collect(Collectors.toUnmodifiableMap(HttpRoute::path, Function.identity()));
         limiter = new ConnectionLimiter(
                 "admin",
                 DescriptorShare.OPERATORS,

@@ -3,13 +3,13 @@ package dev.tutti.server.admin;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.replication.DataNode;
 import dev.tutti.server.api.ClusterStatus;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.monitoring.NodeMonitor;
 import java.util.concurrent.CompletableFuture;
 
 /** The node that the admin port serves. Thread-safe. */
 public interface AdminTarget {
-    NodeState getState();
+    ProcessState getState();
 
     /** @throws dev.tutti.server.api.AdminException if the node has not joined its cluster yet */
     DataNode getDataNode();

@@ -34,7 +34,7 @@ final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
     private static final long TRANSFER_TIMEOUT_SECONDS = 15;
 
     private final Channel channel;
-    private final Map<String, Route> routes;
+    private final Map<String, HttpRoute> routes;
     private final AccessPolicy policy;
     private final Future<?> requestTimeout;
     private final ByteWriter body = new ByteWriter();
@@ -45,7 +45,7 @@ final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
     private boolean hasHeaders;
     private volatile boolean discardsBody;
 
-    HttpExchange(Channel channel, Map<String, Route> routes, AccessPolicy policy) {
+    HttpExchange(Channel channel, Map<String, HttpRoute> routes, AccessPolicy policy) {
         this.channel = channel;
         this.routes = routes;
         this.policy = policy;
@@ -82,14 +82,14 @@ final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
 
     /** Blocks. A refusal also waits for the body, because closing with unread input would reset the connection. */
     private HttpReply computeReply(HttpRequest request) {
-        Route route = routes.get(request.uri().replaceFirst("\\?.*", ""));
+        HttpRoute route = routes.get(request.uri().replaceFirst("\\?.*", ""));
         if (route == null) {
             return refuse(HttpReply.ofFailure(HttpResponseStatus.NOT_FOUND, "no such path"));
         }
         return policy.findRefusal(request.method(), request.headers(), route.access())
                 .map(this::refuse)
                 .orElseGet(() -> {
-                    discardsBody = route.access() != Route.Access.COMMAND;
+                    discardsBody = route.access() != HttpRoute.Access.COMMAND;
                     return awaitBody().orElseGet(() -> invokeRoute(route));
                 });
     }
@@ -104,7 +104,7 @@ final class HttpExchange extends SimpleChannelInboundHandler<HttpObject> {
         return bodyOutcome.join();
     }
 
-    private HttpReply invokeRoute(Route route) {
+    private HttpReply invokeRoute(HttpRoute route) {
         try {
             return route.handler().apply(body.toByteArray());
         } catch (RuntimeException e) {

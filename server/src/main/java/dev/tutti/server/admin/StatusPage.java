@@ -13,7 +13,7 @@ final class StatusPage {
 
     private StatusPage() {}
 
-    static List<Route> createRoutes() {
+    static List<HttpRoute> createRoutes() {
         return List.of(
                 createRoute("/", "status.html", "text/html"),
                 createRoute("/status.css", "status.css", "text/css"),
@@ -22,8 +22,8 @@ final class StatusPage {
                 createRoute("/uplot.js", CHART_LIBRARY + "uPlot.iife.min.js", "text/javascript"));
     }
 
-    private static Route createRoute(String path, String resource, String mediaType) {
-        return new Route(path, Route.Access.QUERY, _ -> {
+    private static HttpRoute createRoute(String path, String resource, String mediaType) {
+        return new HttpRoute(path, HttpRoute.Access.QUERY, _ -> {
             try (InputStream input = Objects.requireNonNull(StatusPage.class.getResourceAsStream(resource), resource)) {
                 return new HttpReply(HttpResponseStatus.OK, mediaType + "; charset=utf-8", input.readAllBytes());
             } catch (IOException e) {

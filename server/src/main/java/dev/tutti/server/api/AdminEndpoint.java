@@ -28,7 +28,7 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     public record Empty() {}
 
     /** The body of a successful response to {@link AdminClient#READINESS_PATH}. */
-    public record Readiness(NodeState state, UUID hostId) {}
+    public record Readiness(ProcessState state, UUID hostId) {}
 
     /** The body of a response whose status is not 200. */
     public record Failure(String error) {}

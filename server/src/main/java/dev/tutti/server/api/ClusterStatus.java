@@ -1,5 +1,6 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -10,7 +11,7 @@ import java.util.List;
  * @param protocolVersion the version of the messages and file formats in use
  * @param acceptors the addresses of the nodes that decide schema and ring changes
  * @param movingRangeCount the (keyspace, range) pairs whose move is decided and has not cut over
- * @param moves the fills and rebuilds, summed by keyspace
+ * @param moves the bootstraps and rebuilds, summed by keyspace
  * @param catchUps the pulls of nodes that were away, summed by keyspace
  * @param hotPartitions summed over all coordinators, busiest first
  * @param warnings what needs an operator's attention, each with its remedy
@@ -46,9 +47,13 @@ public record ClusterStatus(
      * Whether a keyspace's ranges have enough replicas for QUORUM. A node that did not report counts as absent.
      *
      * @param unreadableShare the share of the ranges that lack a quorum for reads, from 0 to 1
-     * @param spareCopyCount how many more replicas the worst range can lose; negative if it has no quorum
+     * @param spareReplicaCount how many more replicas the worst range can lose; negative if it has no quorum
      */
-    public record Availability(String keyspace, double unreadableShare, double unwritableShare, int spareCopyCount) {}
+    public record Availability(
+            String keyspace,
+            double unreadableShare,
+            double unwritableShare,
+            @JsonProperty("spareCopyCount") int spareReplicaCount) {}
 
     /**
      * The totals and worst values of a rack or of the cluster, over the nodes that reported.

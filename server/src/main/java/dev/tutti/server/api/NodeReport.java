@@ -10,11 +10,11 @@ import java.util.List;
  * @param repairLagMillis the age of minWatermarkMicros, among the ranges that are not new to the node
  * @param tombstoneCount tombstones on disk that are not purged yet
  * @param unreadyRangeCount ranges that the node has yet to confirm or rebuild
- * @param moves the fills and rebuilds
+ * @param moves the bootstraps and rebuilds
  * @param catchUps the pulls of what the node missed during an absence
  */
 public record NodeReport(
-        NodeState state,
+        ProcessState state,
         boolean isCoordinating,
         boolean isDiskFull,
         long uptimeSeconds,

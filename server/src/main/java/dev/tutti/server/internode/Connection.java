@@ -26,7 +26,7 @@ final class Connection extends SocketHandler {
     private boolean isEndReceived;
     private boolean owesHeartbeat;
     private boolean awaitsInput;
-    private int silentTickCount;
+    private int unresponsiveTickCount;
     private int idleTickCount;
 
     Connection(LoopTransport transport, RemoteLink link, Channel channel, boolean isOutbound) {
@@ -59,7 +59,7 @@ final class Connection extends SocketHandler {
     @Override
     protected void handleInput(ByteBuf received) {
         awaitsInput = false;
-        silentTickCount = 0;
+        unresponsiveTickCount = 0;
         copyInput(received, input);
         try {
             Frames.consumeFrames(input, bodyHandler);
@@ -86,7 +86,7 @@ final class Connection extends SocketHandler {
 
     void handleTick() {
         idleTickCount++;
-        if ((awaitsInput || isEnding) && ++silentTickCount > transport.getFailureTickCount()) {
+        if ((awaitsInput || isEnding) && ++unresponsiveTickCount > transport.getFailureTickCount()) {
             Sockets.abort(channel);
         } else if (isEnding) {
             if (isEndReceived && getUnsentBytes() == 0) {
@@ -112,6 +112,6 @@ final class Connection extends SocketHandler {
 
     @Override
     protected void handleClose() {
-        link.removeConnection(this, isEnding && silentTickCount <= transport.getFailureTickCount());
+        link.removeConnection(this, isEnding && unresponsiveTickCount <= transport.getFailureTickCount());
     }
 }

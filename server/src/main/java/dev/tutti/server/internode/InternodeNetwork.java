@@ -179,7 +179,7 @@ public final class InternodeNetwork {
                 findClusterMismatch(reply.handshake())
                         .ifPresentOrElse(
                                 mismatch -> failureHandler.accept(new MalformedDataException(mismatch)),
-                                () -> transport.adoptChannel(channel, reply, true));
+                                () -> transport.registerChannel(channel, reply, true));
             } else {
                 failureHandler.accept(new MalformedDataException("the peer refused it: " + refusal));
             }
@@ -248,7 +248,7 @@ public final class InternodeNetwork {
         LoopTransport transport = findTransport(peer.target().shard()).orElseThrow();
         Sockets.moveChannel(channel, transport.getLoop(), () -> {
             sendHandshake(channel, createHandshake(transport.getLocalEndpoint(), /* target= */ peer.source()));
-            transport.adoptChannel(channel, request, false);
+            transport.registerChannel(channel, request, false);
         });
     }
 

@@ -7,7 +7,7 @@ import dev.tutti.server.runtime.NettyEventLoop;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Delivers to a loop of the same node, with one task and at most one wakeup per batch. */
-final class LocalLink implements Link {
+final class LocalLink implements TransportLink {
     private final NettyEventLoop source;
     private final NettyEventLoop target;
     private final Inbox inbox;

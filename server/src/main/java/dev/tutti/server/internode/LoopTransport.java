@@ -29,7 +29,7 @@ final class LoopTransport implements Transport {
     private final NettyEventLoop loop;
     private final Endpoint localEndpoint;
     private final long tickNanos;
-    private final Map<Endpoint, Link> links = new HashMap<>();
+    private final Map<Endpoint, TransportLink> links = new HashMap<>();
     private final Map<Endpoint, SharedLink> sharedLinks = new HashMap<>();
     private final @Nullable MessageHandler[] handlers = new MessageHandler[MessageType.values().length];
 
@@ -68,7 +68,7 @@ final class LoopTransport implements Transport {
         if (isShareable(target, type, message) && getSharedLink(target).trySend(type, message)) {
             return true;
         }
-        Link link = links.get(target);
+        TransportLink link = links.get(target);
         if (link == null) {
             link = createLink(target);
             if (link == null) {
@@ -99,7 +99,7 @@ final class LoopTransport implements Transport {
     }
 
     /** Returns null for a shard that this node does not have. */
-    private @Nullable Link createLink(Endpoint target) {
+    private @Nullable TransportLink createLink(Endpoint target) {
         if (!target.address().equals(localEndpoint.address())) {
             return createRemoteLink(target);
         }
@@ -149,7 +149,7 @@ final class LoopTransport implements Transport {
     }
 
     /** Takes over a channel of this loop whose handshake has succeeded. */
-    void adoptChannel(Channel channel, HandshakeReader.Result peer, boolean isOutbound) {
+    void registerChannel(Channel channel, HandshakeReader.Result peer, boolean isOutbound) {
         RemoteLink link = getRemoteLink(peer.handshake().source());
         var connection = new Connection(this, link, channel, isOutbound);
         channel.pipeline().replace(HandshakeReader.class, "connection", connection);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Delivers to an endpoint of another node, over a connection that either side opened. Both directions share it, so
  * that replies carry the TCP acknowledgements. The link connects on the first message, and holds messages until then.
  */
-final class RemoteLink implements Link {
+final class RemoteLink implements TransportLink {
     private record Sharer(LoopTransport source, Endpoint target) {}
 
     private static final long MIN_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

@@ -10,7 +10,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.request.RequestStatistics;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import dev.tutti.server.runtime.LoopOverruns.Tally;
 import dev.tutti.server.runtime.NodeThreads;
@@ -40,15 +40,15 @@ final class NodeMetrics {
         250, 500, 1_000, 2_000, 3_000, 5_000, 10_000, 15_000, 25_000, 50_000, 100_000, 250_000, 1_000_000, 2_500_000
     };
 
-    private final NodeSnapshot node;
+    private final NodeSample node;
     private final MetricSnapshots.Builder metrics = MetricSnapshots.builder();
 
-    private NodeMetrics(NodeSnapshot node) {
+    private NodeMetrics(NodeSample node) {
         this.node = node;
     }
 
     static MetricSnapshots collect(
-            NodeSnapshot node, ClusterService cluster, RequestTally requests, NodeThreads threads) {
+            NodeSample node, ClusterService cluster, RequestTally requests, NodeThreads threads) {
         var collector = new NodeMetrics(node);
         collector.addLatencies(requests);
         collector.addErrors(requests);
@@ -191,7 +191,7 @@ final class NodeMetrics {
     private void addProcessMetrics() {
         Runtime runtime = Runtime.getRuntime();
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-        addGauge("serving", "1 if the node accepts clients", node.state() == NodeState.SERVING ? 1 : 0);
+        addGauge("serving", "1 if the node accepts clients", node.state() == ProcessState.SERVING ? 1 : 0);
         addGauge("uptime_seconds", "Time since the node joined its cluster", node.uptimeSeconds());
         addGauge("client_connections", "Open CQL connections", node.clientConnectionCount());
         addGauge("heap_used_bytes", "Heap in use, garbage included", runtime.totalMemory() - runtime.freeMemory());

@@ -1,13 +1,13 @@
 package dev.tutti.server.monitoring;
 
-import dev.tutti.cluster.ClusterStatus.Member;
+import dev.tutti.cluster.MembershipStatus.Member;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.DataNode;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.runtime.NodeThreads;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 public final class NodeMonitor {
     /** The facts that only the server around the data node knows. Thread-safe and non-blocking. */
     public interface ServerFacts {
-        NodeState getState();
+        ProcessState getState();
 
         long getUsableDiskBytes();
 
@@ -45,7 +45,7 @@ public final class NodeMonitor {
     private final StatusCollector statusCollector;
     private final RequestMonitor requests;
     private final ServerFacts server;
-    private final HistoryRecorder history = new HistoryRecorder();
+    private final MetricsHistory history = new MetricsHistory();
     private final long startNanos = System.nanoTime();
 
     public NodeMonitor(EventLoop controlLoop, DataNode node, RequestMonitor requests, ServerFacts server) {
@@ -61,14 +61,14 @@ public final class NodeMonitor {
     public void start() {
         loop.execute(() -> {
             requests.start();
-            loop.scheduleRepeatedly(HistoryRecorder.SAMPLING_PERIOD.toNanos(), this::recordHistory);
+            loop.scheduleRepeatedly(MetricsHistory.SAMPLING_PERIOD.toNanos(), this::recordHistory);
             ClusterEventLog.start(loop, node.getCluster());
             collector.start(this::getNodeReport);
         });
     }
 
     public CompletableFuture<NodeReport> getNodeReport() {
-        return takeSnapshot().thenApply(NodeSnapshot::createReport);
+        return takeSnapshot().thenApply(NodeSample::createReport);
     }
 
     public CompletableFuture<MetricSnapshots> getMetrics() {
@@ -124,11 +124,11 @@ public final class NodeMonitor {
         return statusCollector.getClusterStatus();
     }
 
-    private CompletableFuture<NodeSnapshot> takeSnapshot() {
+    private CompletableFuture<NodeSample> takeSnapshot() {
         return node.getStatus()
                 .thenCombineAsync(
                         node.getCluster().getStatus(),
-                        (shards, cluster) -> new NodeSnapshot(
+                        (shards, cluster) -> new NodeSample(
                                 server.getState(),
                                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
                                 requests.describeTraffic(node.getCluster().getMetadata()),

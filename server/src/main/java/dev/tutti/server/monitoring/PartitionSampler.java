@@ -7,8 +7,8 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.ArrayList;
@@ -83,7 +83,7 @@ final class PartitionSampler implements DataService {
 
     @Override
     public void listPartitions(
-            ListCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         delegate.listPartitions(command, consistency, callback);
     }
 }

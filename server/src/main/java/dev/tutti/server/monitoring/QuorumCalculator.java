@@ -35,8 +35,8 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
                 }
             }
         });
-        int[] spareForReads = countSpareCopies(createExclusionTest(unreadable));
-        int[] spareForWrites = countSpareCopies(createExclusionTest(unwritable));
+        int[] spareForReads = countSpareReplicas(createExclusionTest(unreadable));
+        int[] spareForWrites = countSpareReplicas(createExclusionTest(unwritable));
         return new Availability(
                 keyspace.name(),
                 computeLackingShare(spareForReads),
@@ -48,7 +48,7 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
 
     /** Returns the share of the ranges that have no quorum among the nodes that are present. */
     double computeLackingShare(IntPredicate isPresent) {
-        return computeLackingShare(countSpareCopies((nodeId, _) -> isPresent.test(nodeId)));
+        return computeLackingShare(countSpareReplicas((nodeId, _) -> isPresent.test(nodeId)));
     }
 
     /** Returns a rack whose loss would end QUORUM for some range that would survive the loss of a single node. */
@@ -81,19 +81,19 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
     }
 
     /** Returns, per range, the replicas beyond a quorum. A moving range needs one before and one after the move. */
-    private int[] countSpareCopies(ReplicaTest test) {
+    private int[] countSpareReplicas(ReplicaTest test) {
         var spareCounts = new int[metadata.getRangeCount()];
         for (int range = 0; range < spareCounts.length; range++) {
             ReplicaSet replicas = keyspace.replicaSets().get(range);
             int factor = keyspace.replication().factor();
             spareCounts[range] = Math.min(
-                    countSpareCopies(replicas.current(), replicas.isMoving() ? 0 : factor, range, test),
-                    countSpareCopies(replicas.target(), factor, range, test));
+                    countSpareReplicas(replicas.current(), replicas.isMoving() ? 0 : factor, range, test),
+                    countSpareReplicas(replicas.target(), factor, range, test));
         }
         return spareCounts;
     }
 
-    private static int countSpareCopies(int[] nodeIds, int minFactor, int range, ReplicaTest test) {
+    private static int countSpareReplicas(int[] nodeIds, int minFactor, int range, ReplicaTest test) {
         int count = 0;
         for (int nodeId : nodeIds) {
             count += test.counts(nodeId, range) ? 1 : 0;

@@ -1,7 +1,7 @@
 package dev.tutti.server.monitoring;
 
 import dev.tutti.cluster.ClusterService;
-import dev.tutti.cluster.ClusterStatus.Member;
+import dev.tutti.cluster.MembershipStatus.Member;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;

@@ -11,7 +11,7 @@ import dev.tutti.server.api.ClusterStatus.Summary;
 import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -106,10 +106,10 @@ public final class StatusSummarizer {
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             var absentAddresses = new TreeSet<String>();
             int absentCount = 0;
-            int unfilledCount = 0;
+            int pendingBootstrapCount = 0;
             for (RangeTable.Run<ReplicaSet> run : keyspace.replicaSets().getRuns()) {
-                for (int nodeId : run.value().unfilled()) {
-                    unfilledCount += run.length();
+                for (int nodeId : run.value().pendingBootstrap()) {
+                    pendingBootstrapCount += run.length();
                     if (!reportsByNodeId.containsKey(nodeId)) {
                         absentAddresses.add(metadata.requireNode(nodeId).address());
                         absentCount += run.length();
@@ -122,8 +122,8 @@ public final class StatusSummarizer {
             if (absentCount > 0) {
                 String obstacle = "waiting for " + abbreviate(List.copyOf(absentAddresses), MAX_ADDRESSES_PER_WARNING);
                 parts.add(new Transfer(keyspace.name(), 0, absentCount, 0, -1, obstacle));
-            } else if (unfilledCount > 0 && !isReported) {
-                parts.add(new Transfer(keyspace.name(), 0, unfilledCount, 0, -1, ""));
+            } else if (pendingBootstrapCount > 0 && !isReported) {
+                parts.add(new Transfer(keyspace.name(), 0, pendingBootstrapCount, 0, -1, ""));
             }
         }
         reportsByNodeId.values().forEach(report -> parts.addAll(report.moves()));
@@ -199,7 +199,7 @@ public final class StatusSummarizer {
                 (int) members.stream().filter(MemberStatus::isUp).count(),
                 reports.size(),
                 (int) reports.stream()
-                        .filter(report -> report.state() == NodeState.SERVING)
+                        .filter(report -> report.state() == ProcessState.SERVING)
                         .count(),
                 reports.stream()
                         .mapToLong(report -> report.traffic().requestsPerSecond())

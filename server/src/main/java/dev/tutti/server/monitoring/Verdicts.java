@@ -5,7 +5,7 @@ import dev.tutti.server.api.ClusterStatus.Severity;
 import dev.tutti.server.api.ClusterStatus.Summary;
 import dev.tutti.server.api.ClusterStatus.Verdict;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -42,7 +42,7 @@ final class Verdicts {
         addNodeCount(sentences, total.reportingCount() - total.servingCount(), total, "not accepting clients");
         if (outage.isEmpty()
                 && total.reportingCount() < total.nodeCount()
-                && keyspaces.stream().anyMatch(keyspace -> keyspace.spareCopyCount() == 0)) {
+                && keyspaces.stream().anyMatch(keyspace -> keyspace.spareReplicaCount() == 0)) {
             sentences.add("Some ranges cannot lose another copy.");
         }
         if (total.maxRepairLagMillis() > MAX_HEALTHY_LAG_MILLIS) {
@@ -55,11 +55,11 @@ final class Verdicts {
     }
 
     private static Optional<String> findOutage(List<Availability> keyspaces, Collection<NodeReport> reports) {
-        if (reports.stream().noneMatch(report -> report.state() == NodeState.SERVING && report.isCoordinating())) {
+        if (reports.stream().noneMatch(report -> report.state() == ProcessState.SERVING && report.isCoordinating())) {
             return Optional.of("no node takes requests");
         }
         List<Availability> affected = keyspaces.stream()
-                .filter(keyspace -> keyspace.spareCopyCount() < 0)
+                .filter(keyspace -> keyspace.spareReplicaCount() < 0)
                 .toList();
         return affected.stream()
                 .max(Comparator.comparingDouble(keyspace -> keyspace.unreadableShare() + keyspace.unwritableShare()))

@@ -96,7 +96,7 @@ final class LoopThread {
     }
 
     /** Makes this thread run a loop that no other thread runs. Returns false if it has stopped. Thread-safe. */
-    synchronized boolean adoptLoop(NettyEventLoop loop) {
+    synchronized boolean attachLoop(NettyEventLoop loop) {
         if (isStopped) {
             return false;
         }
@@ -109,7 +109,7 @@ final class LoopThread {
     void moveLoop(NettyEventLoop loop, LoopThread target) {
         if (!equals(target) && loops.remove(loop)) {
             loop.getIoLoop().detach();
-            if (!target.adoptLoop(loop)) {
+            if (!target.attachLoop(loop)) {
                 arrivingLoops.add(loop);
             }
         }

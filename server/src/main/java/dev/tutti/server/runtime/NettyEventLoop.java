@@ -46,7 +46,7 @@ public final class NettyEventLoop implements EventLoop {
         this.workers = workers;
         memory = memoryBudget.openAccount(this);
         ioLoop = new MovableIoLoop(thread.getPoller());
-        var _ = thread.adoptLoop(this);
+        var _ = thread.attachLoop(this);
     }
 
     @Override

@@ -71,7 +71,7 @@ public final class PasswordAuthenticator implements Authenticator {
         hashByAccount = readHashes();
     }
 
-    /** Adopts changed passwords of the accounts. Invalid files are logged and ignored. Blocks. */
+    /** Applies changed passwords of the accounts. Invalid files are logged and ignored. Blocks. */
     public void reloadAccounts() {
         try {
             hashByAccount = readHashes();

@@ -80,7 +80,7 @@ class AdminServerTest {
     }
 
     @Test
-    void grantsEachAccountItsRights() throws Exception {
+    void grantsEachAccountItsPermissions() throws Exception {
         var credentials = new ClusterCredentials(directory);
         var _ = startSecureServer(credentials);
         String monitorPassword = Files.readString(credentials.getPasswordFile(Account.MONITOR));
@@ -141,10 +141,10 @@ class AdminServerTest {
     }
 
     private Tls startServer(SecuritySettings security) throws IOException {
-        List<Route> routes = List.of(
-                new Route(AdminClient.READINESS_PATH, Route.Access.PUBLIC, _ -> HttpReply.ofJson(new Empty())),
-                Route.ofEndpoint(AdminEndpoint.REQUESTS, _ -> completedFuture(new RequestReport(List.of()))),
-                Route.ofEndpoint(AdminEndpoint.FLUSH, request -> {
+        List<HttpRoute> routes = List.of(
+                new HttpRoute(AdminClient.READINESS_PATH, HttpRoute.Access.PUBLIC, _ -> HttpReply.ofJson(new Empty())),
+                HttpRoute.ofEndpoint(AdminEndpoint.REQUESTS, _ -> completedFuture(new RequestReport(List.of()))),
+                HttpRoute.ofEndpoint(AdminEndpoint.FLUSH, request -> {
                     flushCount.incrementAndGet();
                     return completedFuture(request);
                 }));

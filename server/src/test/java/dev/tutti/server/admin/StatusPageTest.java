@@ -14,7 +14,7 @@ import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.Transfer;
 import dev.tutti.server.config.AdminSettings;
@@ -130,9 +130,9 @@ class StatusPageTest {
 
     private void startServer() throws IOException {
         var routes = new ArrayList<>(StatusPage.createRoutes());
-        routes.add(Route.ofEndpoint(AdminEndpoint.STATUS, _ -> completedFuture(createStatus())));
-        routes.add(Route.ofEndpoint(AdminEndpoint.REQUESTS, _ -> completedFuture(REQUESTS)));
-        routes.add(Route.ofEndpoint(AdminEndpoint.HISTORY, _ -> completedFuture(createHistory())));
+        routes.add(HttpRoute.ofEndpoint(AdminEndpoint.STATUS, _ -> completedFuture(createStatus())));
+        routes.add(HttpRoute.ofEndpoint(AdminEndpoint.REQUESTS, _ -> completedFuture(REQUESTS)));
+        routes.add(HttpRoute.ofEndpoint(AdminEndpoint.HISTORY, _ -> completedFuture(createHistory())));
         new AdminServer(
                         new AdminSettings(port, List.of(), 64),
                         new Tls(SecuritySettings.DEFAULTS),
@@ -158,7 +158,7 @@ class StatusPageTest {
                 36_000 + nodeId + pollCount.get(), 0, 2_000 + nodeId, nodeId == 1 ? List.of(HOT_PARTITION) : List.of());
         List<Transfer> catchUps =
                 nodeId <= 4 ? List.of(new Transfer("zolt", 300, 1_000, 90L << 30, 600, "")) : List.of();
-        return TestReports.createReport(NodeState.SERVING, traffic, List.of(), catchUps);
+        return TestReports.createReport(ProcessState.SERVING, traffic, List.of(), catchUps);
     }
 
     /** Reads in one script, because the page replaces its elements on every poll. */

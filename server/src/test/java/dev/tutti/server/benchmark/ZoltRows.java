@@ -105,7 +105,7 @@ final class ZoltRows {
         }
         writer.endRow();
         var mutation = new Mutation(createKey(table, listener), writer.output().toByteArray());
-        mutation.assignStamp(time + random.nextInt(1000));
+        mutation.assignHlcTime(time + random.nextInt(1000));
         return mutation;
     }
 }

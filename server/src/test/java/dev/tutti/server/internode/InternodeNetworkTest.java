@@ -164,7 +164,7 @@ class InternodeNetworkTest {
     }
 
     @Test
-    void disconnectsASilentPeer() throws IOException {
+    void disconnectsAnUnresponsivePeer() throws IOException {
         failureTimeoutNanos = SECONDS.toNanos(1);
         TestNode first = startNode(FIRST_ADDRESS);
 

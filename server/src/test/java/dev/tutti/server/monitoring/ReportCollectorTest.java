@@ -65,10 +65,10 @@ class ReportCollectorTest {
 
     @ParameterizedTest
     @ValueSource(ints = {ReportCollector.GROUP_SIZE, ReportCollector.GROUP_SIZE + 1})
-    void lacksOnlyTheReportOfSilentRelayOrMember(int silentIndex) {
-        processes.get(silentIndex).pause();
+    void lacksOnlyTheReportOfUnresponsiveRelayOrMember(int unresponsiveIndex) {
+        processes.get(unresponsiveIndex).pause();
 
-        assertThat(collectReports()).hasSize(NODE_COUNT - 1).doesNotContainKey(addresses.get(silentIndex));
+        assertThat(collectReports()).hasSize(NODE_COUNT - 1).doesNotContainKey(addresses.get(unresponsiveIndex));
     }
 
     private Map<String, NodeReport> collectReports() {

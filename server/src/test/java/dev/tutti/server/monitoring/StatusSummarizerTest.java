@@ -18,7 +18,7 @@ import dev.tutti.server.api.ClusterStatus.Verdict;
 import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeReport.Traffic;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -71,7 +71,7 @@ class StatusSummarizerTest {
         ranges.set(0, TestReports.RANGE_COUNT / 4);
         var unavailable = new NodeReport.UnavailableRanges(
                 cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0]);
-        NodeReport restarted = createReport(NodeState.SERVING, Traffic.NONE, List.of(unavailable), List.of());
+        NodeReport restarted = createReport(ProcessState.SERVING, Traffic.NONE, List.of(unavailable), List.of());
 
         ClusterStatus status = summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted);
 
@@ -80,7 +80,7 @@ class StatusSummarizerTest {
 
     @Test
     void reportsAnOutageIfNoNodeTakesRequestsOrRequestsFail() {
-        NodeReport drained = createReport(NodeState.DRAINED, Traffic.NONE, List.of(), List.of());
+        NodeReport drained = createReport(ProcessState.DRAINED, Traffic.NONE, List.of(), List.of());
         NodeReport overloaded = createReport(new Traffic(85, 15, 1_000, List.of()));
 
         assertThat(summarize(cluster, _ -> drained).verdict().headline())

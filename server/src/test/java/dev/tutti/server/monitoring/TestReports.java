@@ -12,7 +12,7 @@ import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.NodeState;
+import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import java.util.List;
 import java.util.UUID;
@@ -48,7 +48,7 @@ public final class TestReports {
     }
 
     public static NodeReport createReport(
-            NodeState state,
+            ProcessState state,
             NodeReport.Traffic traffic,
             List<NodeReport.UnavailableRanges> unavailableRanges,
             List<Transfer> catchUps) {
@@ -74,7 +74,7 @@ public final class TestReports {
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {
-        return createReport(NodeState.SERVING, traffic, List.of(), List.of());
+        return createReport(ProcessState.SERVING, traffic, List.of(), List.of());
     }
 
     /** @param getReport returns null for a node that is down */

@@ -61,7 +61,7 @@ public final class ReplicaInspector {
                 .filter(table -> SimulatedCluster.TABLES.contains(table.name()))
                 .map(TableMetadata::id)
                 .toList();
-        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_STAMPS, null);
+        var request = new ScanRequest(tableIds, ranges, ScanRequest.ALL_HLC_TIMES, null);
         nodes = cluster.listNodes(this::isUpToDate);
         for (SimulatedNode node : nodes) {
             for (int shard = 0; shard < node.getShardCount(); shard++) {
@@ -129,13 +129,14 @@ public final class ReplicaInspector {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
             List<Integer> nodeIds = List.copyOf(findReadyReplicas(key).keySet());
             for (ConsistencyLevel consistency : List.of(ConsistencyLevel.ONE, ConsistencyLevel.QUORUM)) {
-                var mergedCopySets = new HashSet<Set<ByteBuffer>>();
+                var mergedReplicaSets = new HashSet<Set<ByteBuffer>>();
                 var answers = new HashSet<List<Atom>>();
                 for (List<Integer> quorum : listMinimalQuorums(key, consistency, nodeIds)) {
                     List<byte[]> copies =
                             quorum.stream().map(nodeId -> getRows(key, nodeId)).toList();
-                    if (mergedCopySets.add(copies.stream().map(ByteBuffer::wrap).collect(Collectors.toSet()))) {
-                        List<Atom> atoms = mergeCopies(key, copies);
+                    if (mergedReplicaSets.add(
+                            copies.stream().map(ByteBuffer::wrap).collect(Collectors.toSet()))) {
+                        List<Atom> atoms = mergeReplicas(key, copies);
                         if (answers.add(atoms)) {
                             Span span = history.beginSpan("the storage of nodeIds=" + quorum, consistency)
                                     .get();
@@ -170,7 +171,7 @@ public final class ReplicaInspector {
         return BitSet.valueOf(new long[] {mask}).stream().mapToObj(nodeIds::get).toList();
     }
 
-    private List<Atom> mergeCopies(PartitionKey key, List<byte[]> copies) {
+    private List<Atom> mergeReplicas(PartitionKey key, List<byte[]> copies) {
         byte[] merged = copies.stream().reduce(Bytes.EMPTY, new RowMerger()::mergeRowLists);
         var command = new ReadCommand(key, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
         return RowCodec.decodeLiveAtoms(
@@ -201,10 +202,10 @@ public final class ReplicaInspector {
         }
         var repairedRows = new RowListWriter();
         for (RowCursor row = new RowCursor().reset(getRows(key, sourceId)); row.next(); ) {
-            repairedRows.copyRow(row, atom -> atom.stamp() <= watermark);
+            repairedRows.copyRow(row, atom -> atom.hlcTime() <= watermark);
         }
         List<Atom> expected =
-                mergeCopies(key, List.of(rows, repairedRows.output().toByteArray()));
+                mergeReplicas(key, List.of(rows, repairedRows.output().toByteArray()));
         if (!expected.equals(getLiveAtoms(key, nodeId))) {
             throw new AssertionError(
                     "a copy is incomplete below the watermark: %s at nodeId=%d has%n%s, but with the atoms of nodeId=%d up to %d it has%n%s"
@@ -213,7 +214,7 @@ public final class ReplicaInspector {
     }
 
     /** Throws {@link AssertionError} unless the replicas of each partition have the same live atoms. */
-    public void requireIdenticalCopies() {
+    public void requireIdenticalReplicas() {
         for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
             var copies = new TreeMap<Integer, List<Atom>>();
             for (int nodeId : getReplicas(key).members()) {

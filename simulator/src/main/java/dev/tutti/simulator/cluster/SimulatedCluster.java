@@ -224,7 +224,7 @@ public final class SimulatedCluster {
             return Optional.of("metadata is stale at " + node);
         }
         for (int shard = 0; shard < node.getShardCount(); shard++) {
-            // A shard adopts its node's epoch in a later task, and ReplicaInspector skips the node until then.
+            // A shard applies its node's epoch in a later task, and ReplicaInspector skips the node until then.
             long shardEpoch =
                     node.getDataNode().getShard(shard).metadata().get().getEpoch();
             if (shardEpoch < getLatestMetadata().getEpoch()) {

@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks the one restore that trust_timed_disk_proofs excludes from the guarantees: a block-level image across a reboot, when some peer has witnessed
- * nothing later. Until all peers have confirmed that disk, a QUORUM request may miss what it has lost, and nothing else.
+ * Tracks the one restore that trust_timed_disk_proofs excludes from the guarantees: a block-level image across a
+ * reboot, when some peer has observed nothing later. Until all peers have confirmed that disk, a QUORUM request may
+ * miss what it has lost, and nothing else.
  */
 public final class UnnoticedOldDisk {
     private record Restore(SimulatedNode node, Rollback rollback) {}
@@ -34,7 +35,7 @@ public final class UnnoticedOldDisk {
 
     /** Records an invocation. At the response, the result is the rollback if its disk answered reads at either moment. */
     public Supplier<@Nullable Rollback> watchRead() {
-        return watchRequest((convergence, range) -> getReadiness(convergence, range) == ReadReadiness.VOUCHED);
+        return watchRequest((convergence, range) -> getReadiness(convergence, range) == ReadReadiness.PROVISIONAL);
     }
 
     /** The same for a disk that acknowledged writes, and so may have acted by a lost schema. */

@@ -57,10 +57,10 @@ final class CompoundFaults {
         }
     }
 
-    /** The node seals writes that it has admitted and that are not durable yet. */
-    void sealDuringSlowWrites(SimulatedNode node) {
-        network.delayWritesToSeal();
-        faults.delaySeal(node);
+    /** The node closes the HLC times of writes that it has admitted and that are not durable yet. */
+    void closeTimestampDuringSlowWrites(SimulatedNode node) {
+        network.delayWritesToClosedTimestamp();
+        faults.delayClosedTimestamp(node);
     }
 
     private void moveRanges() {

@@ -23,7 +23,7 @@ public final class FaultSchedule {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final FaultTimer timer;
-    private final CopyLossFaults losses;
+    private final ReplicaLossFaults losses;
     private final List<Runnable> enabledFaults = new ArrayList<>();
     private final double enablingProbability;
     private final long meanIntervalNanos;
@@ -37,7 +37,8 @@ public final class FaultSchedule {
         enablingProbability = random.nextDouble(0.1, 0.6);
         meanIntervalNanos = Duration.ofMillis(random.nextInt(150, 1_200)).toNanos();
 
-        boolean isRedundant = canLoseCopy(cluster.getLayout()) && (profile.favoursOldDisks() || random.nextInt(4) > 0);
+        boolean isRedundant =
+                canLoseReplica(cluster.getLayout()) && (profile.favoursOldDisks() || random.nextInt(4) > 0);
         var supervisor = new Supervisor(cluster, timer);
         var faults = new TransientFaults(cluster, timer, supervisor);
         var operator = isRedundant
@@ -64,11 +65,11 @@ public final class FaultSchedule {
                 atServingNode(compound::moveRangesPastStaleNode),
                 atServingNode(compound::moveRangesPastLaggingReplica),
                 atServingNode(compound::purgeDuringTransfer),
-                atServingNode(compound::sealDuringSlowWrites));
+                atServingNode(compound::closeTimestampDuringSlowWrites));
         if (random.nextInt(3) == 0) {
             enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
         }
-        losses = new CopyLossFaults(cluster, timer, supervisor, operator);
+        losses = new ReplicaLossFaults(cluster, timer, supervisor, operator);
         if (isRedundant) {
             enableSome(losses::backUpDisk, () -> {
                 losses.restoreBackup();
@@ -90,7 +91,7 @@ public final class FaultSchedule {
     }
 
     /** Returns whether the promises hold in the layout when one node loses its data. */
-    public static boolean canLoseCopy(ClusterLayout layout) {
+    public static boolean canLoseReplica(ClusterLayout layout) {
         return layout.nodeCount() >= MIN_REDUNDANT_NODE_COUNT
                 && layout.replicationFactor() >= MIN_REDUNDANT_REPLICATION_FACTOR;
     }

@@ -43,7 +43,7 @@ public final class LongStall {
         }
         simulation.runFor(duration);
 
-        // Writes that only this replica admits then overlap the slow sync of the seal that catches up.
+        // Writes that only this replica admits then overlap the slow sync of the closed timestamp that catches up.
         LOGGER.info("ending the stall of {} with a slow disk and lost messages", node);
         process.setMaxDiskLatencyNanos(
                 Duration.ofMillis(random.nextInt(20, 1_000)).toNanos());

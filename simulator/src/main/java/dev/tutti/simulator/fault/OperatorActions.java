@@ -110,7 +110,7 @@ final class OperatorActions {
         runCommand("truncating " + table.name(), dataNode -> {
             ClusterService service = dataNode.getCluster();
             return service.propose(new SchemaChange.TruncateTable(KEYSPACE, table.name()))
-                    .thenCompose(metadata -> service.waitUntilQuorumsAdopt(
+                    .thenCompose(metadata -> service.waitUntilQuorumsApplyEpoch(
                             cluster.getKeyspace().listReplicaGroups(), metadata.getEpoch()))
                     .thenRun(() -> history.recordTruncationEnd(table.id()));
         });

@@ -109,10 +109,10 @@ final class SelectiveNetworkFaults {
     }
 
     /**
-     * Makes writes arrive around the seal of their stamp until the run heals, so that some replicas admit them and
-     * others refuse them.
+     * Makes writes arrive around the closed timestamp of their HLC time until the run heals, so that some replicas
+     * admit them and others refuse them.
      */
-    void delayWritesToSeal() {
+    void delayWritesToClosedTimestamp() {
         ConvergenceSettings settings = cluster.getLayout().settings().convergence();
         List<String> allAddresses = cluster.drawAddresses(1);
         Duration maxDelay = settings.sealMargin().plus(settings.tickInterval().multipliedBy(2));

@@ -147,7 +147,7 @@ final class TransientFaults {
     }
 
     /** Makes a sync at node take about a tick of anti-entropy until the run heals, and sets its clock behind. */
-    void delaySeal(SimulatedNode node) {
+    void delayClosedTimestamp(SimulatedNode node) {
         LOGGER.info("slowing the disk and the seal of {}", node);
         timer.runAtHeal(
                 slowDisk(node, cluster.getLayout().settings().convergence().tickInterval()));

@@ -39,7 +39,7 @@ public final class History {
     private final Map<Integer, Long> truncationEndIndexes = new HashMap<>();
 
     /** Maps the start of each period in which one copy was destroyed and not yet restored to its end. */
-    private final NavigableMap<Long, Long> copyLossPeriods = new TreeMap<>();
+    private final NavigableMap<Long, Long> replicaLossPeriods = new TreeMap<>();
 
     private long nextIndex;
     private long quorumErrorCount;
@@ -62,7 +62,7 @@ public final class History {
 
     /** Records that the tables and columns that metadata has dropped or truncated may lose their data from now on. */
     public void recordDrops(ClusterMetadata metadata) {
-        for (int tableId = 1; tableId < metadata.getSnapshot().schema().nextTableId(); tableId++) {
+        for (int tableId = 1; tableId < metadata.getCheckpoint().schema().nextTableId(); tableId++) {
             TableMetadata table = metadata.getTable(tableId);
             for (int column : table == null ? List.of(Atom.ALL_COLUMNS) : table.droppedColumnIds()) {
                 dropStartIndexes.putIfAbsent(new ColumnKey(tableId, column), nextIndex++);
@@ -76,14 +76,14 @@ public final class History {
     }
 
     /** Records that one node's data was destroyed, and with it any write that only that node had. */
-    public void recordCopyLoss() {
-        if (!copyLossPeriods.containsValue(NEVER)) {
-            copyLossPeriods.put(nextIndex++, NEVER);
+    public void recordReplicaLoss() {
+        if (!replicaLossPeriods.containsValue(NEVER)) {
+            replicaLossPeriods.put(nextIndex++, NEVER);
         }
     }
 
-    public void recordCopyRecovery() {
-        copyLossPeriods.replaceAll((_, endIndex) -> Math.min(endIndex, nextIndex));
+    public void recordReplicaRecovery() {
+        replicaLossPeriods.replaceAll((_, endIndex) -> Math.min(endIndex, nextIndex));
     }
 
     /** Records that a running coordinator could not complete a valid request at QUORUM. */
@@ -124,13 +124,13 @@ public final class History {
     }
 
     /** The result tells whether a copy was lost or incomplete at any time since this call. */
-    public BooleanSupplier watchCopyLoss() {
+    public BooleanSupplier watchReplicaLoss() {
         long startIndex = nextIndex;
-        return () -> hasCopyLossBetween(startIndex, nextIndex);
+        return () -> hasReplicaLossBetween(startIndex, nextIndex);
     }
 
-    boolean hasCopyLossBetween(long startIndex, long endIndex) {
-        Map.Entry<Long, Long> period = copyLossPeriods.floorEntry(endIndex);
+    boolean hasReplicaLossBetween(long startIndex, long endIndex) {
+        Map.Entry<Long, Long> period = replicaLossPeriods.floorEntry(endIndex);
         return period != null && period.getValue() > startIndex;
     }
 }

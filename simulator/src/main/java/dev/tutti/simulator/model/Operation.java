@@ -68,7 +68,7 @@ public sealed interface Operation {
      *
      * @param coverage accepts the cells about which the page makes a statement
      * @param nowSeconds the coordinator's time, which decided expiry
-     * @param isRepaired whether later reads must show as much; not so after a listing or an inspection of storage
+     * @param isRepaired whether later reads must show as much; not so after a range scan or an inspection of storage
      */
     record Read(
             PartitionKey key,

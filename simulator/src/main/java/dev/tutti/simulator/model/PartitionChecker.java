@@ -169,7 +169,7 @@ final class PartitionChecker {
         return span.consistency() == ConsistencyLevel.ALL
                 || (span.isMajority() && read.isMajority() && !read.mayMiss(span))
                 || (read.consistency() == ConsistencyLevel.ALL
-                        && !history.hasCopyLossBetween(span.startIndex(), read.endIndex()));
+                        && !history.hasReplicaLossBetween(span.startIndex(), read.endIndex()));
     }
 
     private List<Atom> listCandidates(Read read, Cell cell) {

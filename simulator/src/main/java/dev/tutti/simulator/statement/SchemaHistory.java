@@ -27,7 +27,7 @@ final class SchemaHistory {
     static final int TTL_STEP_SECONDS = 100_000;
 
     /** An id is 0 if the table or the column does not exist. */
-    record Version(int tableId, int columnId, int ttlSeconds, boolean hasRole, boolean hasRights) {
+    record Version(int tableId, int columnId, int ttlSeconds, boolean hasRole, boolean hasPermissions) {
         static Version of(ClusterMetadata metadata) {
             TableMetadata table = metadata.getTable(SimulatedCluster.KEYSPACE, TABLE);
             ColumnMetadata column = table == null ? null : table.getColumn(COLUMN);
@@ -49,7 +49,7 @@ final class SchemaHistory {
     /** The epoch that statements below QUORUM must know too: that of the latest change without a warning. */
     private long universalEpoch;
 
-    private boolean hadSingleCopy;
+    private boolean hadSingleReplica;
 
     /** Must see every epoch that a node publishes. */
     void recordEpoch(ClusterMetadata metadata) {
@@ -57,7 +57,7 @@ final class SchemaHistory {
         enforcedEpochsByNanos.putIfAbsent(Long.MIN_VALUE, metadata.getEpoch());
         universalEpoch = Math.max(universalEpoch, versionsByEpoch.firstKey());
         KeyspaceMetadata keyspace = metadata.getKeyspace(SimulatedCluster.KEYSPACE);
-        hadSingleCopy |= keyspace == null
+        hadSingleReplica |= keyspace == null
                 || keyspace.replication().factor() == 1
                 || keyspace.replicaSets().streamValues().anyMatch(replicas -> replicas.current().length == 1);
     }
@@ -76,7 +76,7 @@ final class SchemaHistory {
      * @param mayChangeNothing such a statement need not wait for the only replica of a range
      */
     void recordChange(long startEpoch, boolean mayChangeNothing, CqlResponse response, long nowNanos) {
-        if (!mayChangeNothing || response.warnings().isEmpty() || !hadSingleCopy) {
+        if (!mayChangeNothing || response.warnings().isEmpty() || !hadSingleReplica) {
             enforcedEpochsByNanos.put(nowNanos, Math.max(getEnforcedEpoch(), startEpoch + 1));
         }
         if (response.warnings().isEmpty()) {
@@ -111,7 +111,7 @@ final class SchemaHistory {
     }
 
     static void requireAuthorized(List<Version> versions) {
-        if (versions.stream().noneMatch(Version::hasRights)) {
+        if (versions.stream().noneMatch(Version::hasPermissions)) {
             throw new AssertionError("a role without the right was served: " + versions);
         }
     }

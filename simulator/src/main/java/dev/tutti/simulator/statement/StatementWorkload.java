@@ -45,7 +45,7 @@ public final class StatementWorkload {
             List<Version> versions,
             long startNanos,
             long endNanos,
-            BooleanSupplier hadCopyLoss) {
+            BooleanSupplier hadReplicaLoss) {
         boolean mayBeLostBy(@Nullable Rollback rollback) {
             return rollback != null && rollback.overlaps(startNanos, endNanos);
         }
@@ -120,7 +120,7 @@ public final class StatementWorkload {
         if (readableWrites.isEmpty() || random.nextBoolean()) {
             int key = nextKey++;
             long startNanos = getNowNanos();
-            BooleanSupplier hadCopyLoss = dataHistory.watchCopyLoss();
+            BooleanSupplier hadReplicaLoss = dataHistory.watchReplicaLoss();
             access(
                     node,
                     roleName,
@@ -128,7 +128,7 @@ public final class StatementWorkload {
                     "INSERT INTO %s (key, %s) VALUES (%d, %d)".formatted(TABLE, COLUMN, key, key),
                     (versions, _) -> acknowledgedWrites
                             .computeIfAbsent(consistency, _ -> new ArrayList<>())
-                            .add(new Write(key, consistency, versions, startNanos, getNowNanos(), hadCopyLoss)));
+                            .add(new Write(key, consistency, versions, startNanos, getNowNanos(), hadReplicaLoss)));
         } else {
             Supplier<@Nullable Rollback> rollback =
                     cluster.getUnnoticedOldDisk().watchRead();
@@ -144,7 +144,7 @@ public final class StatementWorkload {
                     (versions, values) -> {
                         boolean mayMiss = readConsistency == ConsistencyLevel.ONE
                                 || write.mayBeLostBy(rollback.get())
-                                || (isWrittenAtOne && write.hadCopyLoss().getAsBoolean());
+                                || (isWrittenAtOne && write.hadReplicaLoss().getAsBoolean());
                         if (!values.isEmpty() || !mayMiss) {
                             SchemaHistory.requireConsistent(write.key(), write.versions(), versions, values);
                         }
@@ -164,9 +164,9 @@ public final class StatementWorkload {
             BiConsumer<List<Version>, List<Integer>> onSuccess) {
         Supplier<List<Version>> versions = history.beginStatement(
                 consistency, cluster.getUnnoticedOldDisk().watchStatement());
-        BooleanSupplier hadCopyLoss = dataHistory.watchCopyLoss();
+        BooleanSupplier hadReplicaLoss = dataHistory.watchReplicaLoss();
         execute(node, roleName, consistency, text, response -> {
-            if (consistency == ConsistencyLevel.ONE && hadCopyLoss.getAsBoolean()) {
+            if (consistency == ConsistencyLevel.ONE && hadReplicaLoss.getAsBoolean()) {
                 return;
             }
             if (roleName.equals(ROLE)) {
@@ -208,7 +208,7 @@ public final class StatementWorkload {
             administer(node, "ALTER TABLE " + TABLE + " ADD " + COLUMN + " int");
         } else if (!latest.hasRole()) {
             administer(node, "CREATE ROLE " + ROLE + " WITH PASSWORD = '" + ROLE + "' AND LOGIN = true");
-        } else if (!latest.hasRights() && random.nextInt(3) == 0) {
+        } else if (!latest.hasPermissions() && random.nextInt(3) == 0) {
             administer(node, "GRANT ALL ON KEYSPACE " + KEYSPACE + " TO " + ROLE);
         }
     }

@@ -10,8 +10,8 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
-import dev.tutti.replication.request.ListCommand;
 import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
@@ -221,7 +221,7 @@ public final class Client {
             int tableId, ConsistencyLevel consistency, int pageSize, List<PartitionKey> knownKeys) {
         Supplier<Span> span = beginReadSpan(consistency);
         return listPages(
-                        () -> new ListCommand(
+                        () -> new RangeScanCommand(
                                 tableId,
                                 Long.MIN_VALUE,
                                 Long.MAX_VALUE,
@@ -247,9 +247,9 @@ public final class Client {
     }
 
     private CompletableFuture<@Nullable List<PartitionKey>> listPages(
-            Supplier<ListCommand> createCommand, ConsistencyLevel consistency, List<PartitionKey> keys) {
+            Supplier<RangeScanCommand> createCommand, ConsistencyLevel consistency, List<PartitionKey> keys) {
         Supplier<Span> span = beginReadSpan(consistency);
-        var sentCommand = new CompletableFuture<ListCommand>();
+        var sentCommand = new CompletableFuture<RangeScanCommand>();
         return this.<PartitionPage>send(consistency, callback -> {
                     sentCommand.complete(createCommand.get());
                     service.listPartitions(sentCommand.resultNow(), consistency, callback);
@@ -268,7 +268,7 @@ public final class Client {
                                     partition.result());
                         }
                     }
-                    ListCommand next = page.next();
+                    RangeScanCommand next = page.next();
                     return next == null
                             ? CompletableFuture.completedFuture(keys)
                             : listPages(() -> next, consistency, keys);

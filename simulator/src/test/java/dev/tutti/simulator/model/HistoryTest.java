@@ -92,9 +92,9 @@ class HistoryTest {
     @Test
     void rejectsLossOfWriteAtOneWithoutLossOfCopy() {
         write(ONE, Outcome.ACKNOWLEDGED, OLD_VALUE);
-        history.recordCopyLoss();
+        history.recordReplicaLoss();
         read(ALL);
-        history.recordCopyRecovery();
+        history.recordReplicaRecovery();
         requireAcceptance();
         write(ONE, Outcome.ACKNOWLEDGED, NEW_VALUE);
         read(ALL);

@@ -24,7 +24,7 @@ import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
 import dev.tutti.simulator.workload.Client;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import dev.tutti.storage.StorageException;
 import dev.tutti.testkit.simulation.SimulatedDisk;
 import dev.tutti.testkit.simulation.SimulatedNetwork.Message;
@@ -86,7 +86,7 @@ public final class Scenario {
     }
 
     public PartitionKey createKey(int tableIndex, int keyIndex) {
-        return Workload.createKey(
+        return RandomWorkload.createKey(
                 cluster.getTable(SimulatedCluster.TABLES.get(tableIndex)).id(), keyIndex);
     }
 
@@ -172,7 +172,7 @@ public final class Scenario {
         return getValues(inspectReplicas().getLiveAtoms(key, node.getNodeId()));
     }
 
-    public void requireAllCopies(PartitionKey key, Integer... expectedValues) {
+    public void requireAllReplicas(PartitionKey key, Integer... expectedValues) {
         for (SimulatedNode node : cluster.getNodes()) {
             assertThat(getCopy(node, key)).as("the copy at %s", node).containsExactly(expectedValues);
         }

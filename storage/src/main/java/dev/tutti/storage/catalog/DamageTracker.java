@@ -30,7 +30,7 @@ public final class DamageTracker {
 
     private record BlockAddress(long fileId, long offset) {}
 
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final int rangeCount;
     private final Set<BlockAddress> reportedBlocks = new HashSet<>();
     private Consumer<DamageReport> listener = _ -> {};
@@ -39,7 +39,7 @@ public final class DamageTracker {
     private long lastSequence;
     private int runningRecoveryCount;
 
-    public DamageTracker(Catalog catalog, int rangeCount, @Nullable DamageReport report) {
+    public DamageTracker(FileCatalog catalog, int rangeCount, @Nullable DamageReport report) {
         this.catalog = catalog;
         this.rangeCount = rangeCount;
         this.report = report;

@@ -226,18 +226,21 @@ public record Manifest(
      * Adds what another engine holds in movedRanges, in which this one must hold nothing visible. The caller links each
      * file of source into this engine's directory, under the id that mapFileId returns for it.
      */
-    public Manifest adoptFiles(Manifest source, BitSet movedRanges, LongUnaryOperator mapFileId) {
+    public Manifest importFiles(Manifest source, BitSet movedRanges, LongUnaryOperator mapFileId) {
         var foreignRanges = new BitSet();
         foreignRanges.set(0, layout.rangeCount());
         foreignRanges.andNot(movedRanges);
-        // The adopted discards also apply to the present files, so they must not reach beyond movedRanges.
-        Stream<Discard> adoptedDiscards = source.discards.stream().map(discard -> {
+        // The imported discards also apply to the present files, so they must not reach beyond movedRanges.
+        Stream<Discard> importedDiscards = source.discards.stream().map(discard -> {
             BitSet ranges = BitSet.valueOf(discard.rangeBits());
             ranges.and(movedRanges);
             return new Discard(
-                    discardSequence + discard.sequence(), discard.tableIds(), ranges.toByteArray(), discard.maxStamp());
+                    discardSequence + discard.sequence(),
+                    discard.tableIds(),
+                    ranges.toByteArray(),
+                    discard.maxHlcTime());
         });
-        Stream<FileEntry> adoptedEntries = source.files.stream().map(entry -> {
+        Stream<FileEntry> importedEntries = source.files.stream().map(entry -> {
             BitSet ranges = entry.getForeignRanges();
             ranges.or(foreignRanges);
             return new FileEntry(
@@ -254,11 +257,11 @@ public record Manifest(
                         layout,
                         checkpoint,
                         files,
-                        Stream.concat(discards.stream(), adoptedDiscards).toList(),
+                        Stream.concat(discards.stream(), importedDiscards).toList(),
                         discardSequence + source.discardSequence,
                         damage,
                         generation)
-                .addEntries(adoptedEntries);
+                .addEntries(importedEntries);
     }
 
     /** Hides span in the files, whose content there a compaction has replaced. */
@@ -281,9 +284,9 @@ public record Manifest(
     }
 
     /** Adds a discard that applies to all current files. */
-    public Manifest addDiscard(@Nullable List<Integer> tableIds, byte[] rangeBits, long maxStamp) {
+    public Manifest addDiscard(@Nullable List<Integer> tableIds, byte[] rangeBits, long maxHlcTime) {
         long sequence = discardSequence + 1;
-        List<Discard> newDiscards = append(discards, new Discard(sequence, tableIds, rangeBits, maxStamp));
+        List<Discard> newDiscards = append(discards, new Discard(sequence, tableIds, rangeBits, maxHlcTime));
         return new Manifest(layout, checkpoint, files, newDiscards, sequence, damage, generation);
     }
 

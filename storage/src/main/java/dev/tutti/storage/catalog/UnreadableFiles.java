@@ -18,7 +18,10 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Resolves the files that a read error kept the start from opening; see {@link Catalog#listUnreadableFiles}. Confined to the loop. */
+/**
+ * Resolves the files that a read error kept the start from opening; see {@link FileCatalog#listUnreadableFiles}.
+ * Confined to the loop.
+ */
 public final class UnreadableFiles {
     /** Keeps a file under another name. Blocks. */
     public interface Quarantine {
@@ -28,12 +31,12 @@ public final class UnreadableFiles {
     private static final Logger LOGGER = LoggerFactory.getLogger(UnreadableFiles.class);
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final FileStore store;
     private final Quarantine quarantine;
     private CompletableFuture<?> lastOperation = CompletableFuture.completedFuture(null);
 
-    public UnreadableFiles(StorageTasks tasks, Catalog catalog, FileStore store, Quarantine quarantine) {
+    public UnreadableFiles(StorageTasks tasks, FileCatalog catalog, FileStore store, Quarantine quarantine) {
         this.tasks = tasks;
         this.catalog = catalog;
         this.store = store;

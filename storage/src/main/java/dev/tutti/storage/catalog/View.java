@@ -5,7 +5,8 @@ import dev.tutti.storage.memtable.Memtable;
 import java.util.List;
 
 /**
- * The sources that together hold all visible data. Work off the loop pins the files that it reads in the {@link Catalog}.
+ * The sources that together hold all visible data. Work off the loop pins the files that it reads in the {@link
+ * FileCatalog}.
  *
  * @param sequence increases with every change of sources
  * @param memtables oldest first; the last one was taking writes when the view was created

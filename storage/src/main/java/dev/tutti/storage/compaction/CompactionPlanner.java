@@ -6,7 +6,7 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.FileSummary.TableSummary;
@@ -68,7 +68,7 @@ public final class CompactionPlanner {
     private static final int SMALL_RUNS_PER_MEMTABLE = 8;
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final Compactor compactor;
     private final StorageSettings settings;
     private final DiskSpace space;
@@ -99,7 +99,7 @@ public final class CompactionPlanner {
     /** @param pinnedFileIds returns the files that scanners and exports keep open */
     public CompactionPlanner(
             StorageTasks tasks,
-            Catalog catalog,
+            FileCatalog catalog,
             Compactor compactor,
             StorageSettings settings,
             DiskSpace space,

@@ -6,8 +6,8 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileOptions;
@@ -56,7 +56,7 @@ public final class Compactor {
     private static final long FLUSH_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final DamageTracker damage;
     private final FileStore store;
     private final StorageSettings settings;
@@ -73,7 +73,7 @@ public final class Compactor {
      */
     public Compactor(
             StorageTasks tasks,
-            Catalog catalog,
+            FileCatalog catalog,
             DamageTracker damage,
             FileStore store,
             StorageSettings settings,

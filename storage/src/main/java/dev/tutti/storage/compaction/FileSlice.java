@@ -53,8 +53,8 @@ record FileSlice(LiveFile source, double bytes, boolean isRepaired, double purge
             }
             KeySpan tableSpan = table.getExtent().intersect(span);
             isRepaired &= sampleRanges(file, tableSpan, ranges)
-                    .allMatch(range -> retention.getRepairedStamp(tableId, range)
-                            >= file.getSummary().maxStamp());
+                    .allMatch(range -> retention.getRepairedHlcTime(tableId, range)
+                            >= file.getSummary().maxHlcTime());
             TableDetails details = table.details();
             BitSet allMortalRanges = details == null ? file.getRanges() : BitSet.valueOf(details.mortalRangeBits());
             var mortalRanges = (BitSet) allMortalRanges.clone();

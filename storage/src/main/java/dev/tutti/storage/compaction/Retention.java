@@ -13,8 +13,8 @@ record Retention(RetentionPolicy policy, BitSet stagedRanges) {
         return stagedRanges.get(range) ? RetentionPolicy.NONE : policy.getPurgeHorizon(tableId, range);
     }
 
-    /** Returns the stamp above which atoms are kept apart from the bulk; a range without a watermark has none. */
-    long getRepairedStamp(int tableId, int range) {
+    /** Returns the HLC time above which atoms are kept apart from the bulk; a range without a watermark has none. */
+    long getRepairedHlcTime(int tableId, int range) {
         long watermark = policy.getWatermark(tableId, range);
         return watermark == RetentionPolicy.NONE ? Long.MAX_VALUE : watermark;
     }

@@ -7,8 +7,8 @@ import dev.tutti.core.data.PurgeTime;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.storage.RetentionPolicy;
+import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.ExpiredValueFilter;
-import dev.tutti.storage.rows.RowFilter;
 import java.io.IOException;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
@@ -28,7 +28,7 @@ final class RetentionSink implements RowSink {
     private final ShadowedDataProbe probe;
     private final RowSink mainWriter;
     private final @Nullable RowSink unrepairedWriter;
-    private final RowFilter filter = new RowFilter();
+    private final AtomFilter filter = new AtomFilter();
     private final ExpiredValueFilter valueFilter = new ExpiredValueFilter();
     private final Predicate<AtomCursor> belongsToMainFile = this::belongsToMainFile;
     private final Predicate<AtomCursor> isUnrepaired = this::isUnrepaired;
@@ -39,7 +39,7 @@ final class RetentionSink implements RowSink {
     private PartitionKey key = new PartitionKey(UNKNOWN, 0, new byte[0]);
     private int range = UNKNOWN;
     private long watermark;
-    private long repairedStamp;
+    private long repairedHlcTime;
     private long purgeHorizon;
     private long expiryHorizon;
     private OptionalLong minOutsideTimestamp = OptionalLong.empty();
@@ -84,7 +84,7 @@ final class RetentionSink implements RowSink {
         if (newKey.tableId() != key.tableId() || newRange != range) {
             range = newRange;
             watermark = retention.policy().getWatermark(newKey.tableId(), range);
-            repairedStamp = retention.getRepairedStamp(newKey.tableId(), range);
+            repairedHlcTime = retention.getRepairedHlcTime(newKey.tableId(), range);
             purgeHorizon = retention.getPurgeHorizon(newKey.tableId(), range);
             expiryHorizon = retention.policy().getExpiryHorizon(newKey.tableId());
             droppedColumns.clear();
@@ -94,7 +94,7 @@ final class RetentionSink implements RowSink {
     }
 
     private boolean isUnrepaired(AtomCursor atom) {
-        return atom.stamp() > repairedStamp;
+        return atom.hlcTime() > repairedHlcTime;
     }
 
     private boolean belongsToMainFile(AtomCursor atom) {
@@ -102,7 +102,7 @@ final class RetentionSink implements RowSink {
             hasUnrepairedAtom = true;
             return unrepairedWriter == null;
         }
-        return atom.stamp() > watermark || (!isColumnDropped(atom.columnId()) && !isPurgeable(atom));
+        return atom.hlcTime() > watermark || (!isColumnDropped(atom.columnId()) && !isPurgeable(atom));
     }
 
     private boolean isColumnDropped(int columnId) {
@@ -116,7 +116,7 @@ final class RetentionSink implements RowSink {
 
     private boolean isPurgeable(AtomCursor atom) {
         long purgeTime = PurgeTime.isExpiredAt(atom, expiryHorizon)
-                ? Math.max(atom.stamp(), atom.timestamp())
+                ? Math.max(atom.hlcTime(), atom.timestamp())
                 : PurgeTime.compute(atom);
         return purgeTime != PurgeTime.NEVER && purgeTime <= purgeHorizon && !mayShadowOutsideData(atom);
     }

@@ -10,7 +10,7 @@ import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.storage.Ingest;
 import dev.tutti.storage.ShippedFile;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.compaction.BaseSpans;
 import dev.tutti.storage.compaction.Compactor;
 import dev.tutti.storage.compaction.FileCutter;
@@ -38,7 +38,7 @@ final class IngestService {
     private record Incoming(ShippedFile description, IncomingFile file) {}
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final FileStore store;
     private final PartitionCache cache;
     private final StorageSettings settings;
@@ -51,7 +51,7 @@ final class IngestService {
     /** @param commitBarrier completes once a commit may proceed */
     IngestService(
             StorageTasks tasks,
-            Catalog catalog,
+            FileCatalog catalog,
             FileStore store,
             PartitionCache cache,
             StorageSettings settings,

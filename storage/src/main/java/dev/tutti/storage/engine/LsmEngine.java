@@ -1,8 +1,8 @@
 package dev.tutti.storage.engine;
 
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
@@ -19,8 +19,8 @@ import dev.tutti.storage.StorageStatistics;
 import dev.tutti.storage.TableSize;
 import dev.tutti.storage.WriteAdmission;
 import dev.tutti.storage.WriteCallback;
-import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.ManifestFile;
 import dev.tutti.storage.catalog.UnreadableFiles;
 import dev.tutti.storage.compaction.CompactionPlanner;
@@ -68,7 +68,7 @@ public final class LsmEngine implements StorageEngine {
     private final Path directory;
     private final FileStore store;
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final DamageTracker damage;
     private final UnreadableFiles unreadableFiles;
     private final ReadService reads;
@@ -98,7 +98,7 @@ public final class LsmEngine implements StorageEngine {
             StorageSettings settings,
             NodeLog nodeLog,
             DiskSpace space,
-            Recovery.Result recovered) {
+            ShardRecovery.Result recovered) {
         this.settings = settings;
         this.space = space;
         ManifestFile manifestFile = recovered.manifestFile();
@@ -108,8 +108,8 @@ public final class LsmEngine implements StorageEngine {
         recoveredPosition = recovered.endPosition();
         tasks = new StorageTasks(
                 host.loop(), host.scheduler(), settings.maintenanceIntervalNanos(), this::stopAfterFailure);
-        catalog =
-                new Catalog(tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
+        catalog = new FileCatalog(
+                tasks, manifestFile, store, recovered.manifest(), recovered.files(), recovered.memtable());
         damage = new DamageTracker(catalog, rangeCount, recovered.manifest().damage());
         unreadableFiles = new UnreadableFiles(
                 tasks, catalog, store, file -> space.getQuarantinedFiles().addFile(directory, file));
@@ -212,7 +212,7 @@ public final class LsmEngine implements StorageEngine {
 
     /**
      * Without a reserve, a few deletions still fit the allocated log. Their flush waits for space, so they must stay far smaller
-     * than the compaction step that follows it. Half a segment is left for seals.
+     * than the compaction step that follows it. Half a segment is left for closed timestamps.
      */
     private boolean tryUseDeletionAllowance(Mutation mutation) {
         int sizeBytes = new LogRecord.Write(mutation).estimateSizeBytes();
@@ -310,7 +310,7 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
-    public void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback) {
+    public void listPartitions(ReadCommand command, RangeScanScope scope, ReadCallback callback) {
         reads.listPartitions(command, scope, callback);
     }
 
@@ -354,9 +354,9 @@ public final class LsmEngine implements StorageEngine {
     }
 
     @Override
-    public CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxStamp) {
+    public CompletableFuture<Void> discard(@Nullable Collection<Integer> tableIds, BitSet ranges, long maxHlcTime) {
         return writes.discard(
-                tableIds == null ? null : List.copyOf(tableIds), ranges.get(0, settings.rangeCount()), maxStamp);
+                tableIds == null ? null : List.copyOf(tableIds), ranges.get(0, settings.rangeCount()), maxHlcTime);
     }
 
     @Override

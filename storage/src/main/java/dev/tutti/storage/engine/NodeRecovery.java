@@ -15,18 +15,18 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Combines what each shard's {@link Recovery} has read of the shared log. The log has no manifest of its own: every
- * shard's manifest describes it, and its first segment is created only after all of them exist. Every step may be
+ * Combines what each shard's {@link ShardRecovery} has read of the shared log. The log has no manifest of its own:
+ * every shard's manifest describes it, and its first segment is created only after all of them exist. Every step may be
  * interrupted by a crash. Methods block.
  */
 final class NodeRecovery {
-    record Result(RecoveredLog log, List<Recovery.Result> shards, QuarantinedFiles quarantinedFiles) {}
+    record Result(RecoveredLog log, List<ShardRecovery.Result> shards, QuarantinedFiles quarantinedFiles) {}
 
     private final Path directory;
     private final Path logDirectory;
     private final FileSystem fileSystem;
     private final StorageSettings settings;
-    private final List<Recovery> shards;
+    private final List<ShardRecovery> shards;
 
     NodeRecovery(Path directory, FileSystem fileSystem, StorageSettings settings, int shardCount) {
         this.directory = directory;
@@ -34,28 +34,28 @@ final class NodeRecovery {
         this.settings = settings;
         logDirectory = directory.resolve("log");
         shards = IntStream.range(0, shardCount)
-                .mapToObj(shard ->
-                        new Recovery(ManifestFile.ofShard(fileSystem, directory, shard), logDirectory, shard, settings))
+                .mapToObj(shard -> new ShardRecovery(
+                        ManifestFile.ofShard(fileSystem, directory, shard), logDirectory, shard, settings))
                 .toList();
     }
 
-    Recovery getShard(int shard) {
+    ShardRecovery getShard(int shard) {
         return shards.get(shard);
     }
 
-    /** Call this after {@link Recovery#read} of all shards. */
+    /** Call this after {@link ShardRecovery#read} of all shards. */
     Result commit(int newLogSalt) throws IOException {
         fileSystem.createDirectories(logDirectory);
         // The last process may have been killed before it synced a new subdirectory or a renamed segment.
         fileSystem.syncDirectory(directory);
         fileSystem.syncDirectory(logDirectory);
         boolean hasLog = !fileSystem.list(logDirectory).isEmpty();
-        // Above the ends of the shards' own logs of format version 1 too, since peers have witnessed those.
+        // Above the ends of the shards' own logs of format version 1 too, since peers have observed those.
         long endPosition =
-                shards.stream().mapToLong(Recovery::getEndPosition).max().orElseThrow();
+                shards.stream().mapToLong(ShardRecovery::getEndPosition).max().orElseThrow();
         Manifest.Layout layout = findSharedLayout();
         if (layout == null) {
-            Recovery.quarantineFiles(fileSystem, logDirectory);
+            ShardRecovery.quarantineFiles(fileSystem, logDirectory);
             layout = new Manifest.Layout(
                     settings.rangeCount(),
                     settings.logSegmentBytes(),
@@ -66,12 +66,12 @@ final class NodeRecovery {
                     shards.size(),
                     false);
         }
-        for (Recovery shard : shards) {
+        for (ShardRecovery shard : shards) {
             shard.writeManifest(layout, endPosition, hasLog);
         }
         // Repairs hide the damage, so every shard has recorded it first.
-        var results = new ArrayList<Recovery.Result>();
-        for (Recovery shard : shards) {
+        var results = new ArrayList<ShardRecovery.Result>();
+        for (ShardRecovery shard : shards) {
             shard.recordLogCreation();
             results.add(shard.repair(endPosition));
         }
@@ -79,7 +79,7 @@ final class NodeRecovery {
                 layout.locateLog(logDirectory),
                 LogLayout.listSegments(fileSystem, logDirectory),
                 endPosition,
-                shards.stream().anyMatch(Recovery::endsWithRecords));
+                shards.stream().anyMatch(ShardRecovery::endsWithRecords));
         List<Path> shardDirectories = results.stream()
                 .map(result -> result.manifestFile().directory())
                 .toList();

@@ -77,7 +77,7 @@ public record NodeStorage(
                 .thenComposeAsync(_ -> commitRecovery(recovery), log.loop());
     }
 
-    private static CompletableFuture<Recovery> readShard(Recovery recovery, EventLoop loop) {
+    private static CompletableFuture<ShardRecovery> readShard(ShardRecovery recovery, EventLoop loop) {
         long randomId = loop.getRandom().nextLong();
         return loop.submitBlocking(WorkClass.LOG, () -> {
             recovery.read(randomId);

@@ -137,13 +137,14 @@ final class Resharding {
                 fileSystem.delete(link);
                 fileSystem.createLink(link, FileStore.locateFile(getDirectory(sourceShard), file.id()));
             }
-            manifest = adoptDamage(manifest.adoptFiles(source, movedRanges, id -> newIds.getOrDefault(id, 0L)), source);
+            manifest =
+                    importDamage(manifest.importFiles(source, movedRanges, id -> newIds.getOrDefault(id, 0L)), source);
         }
         fileSystem.syncDirectory(getDirectory(shard));
         getManifestFile(shard).writeTo(getStagedManifest(shard), manifest);
     }
 
-    private static Manifest adoptDamage(Manifest manifest, Manifest source) {
+    private static Manifest importDamage(Manifest manifest, Manifest source) {
         DamageReport damage = source.damage();
         return damage == null
                 ? manifest

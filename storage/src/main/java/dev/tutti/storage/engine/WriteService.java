@@ -5,7 +5,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.storage.RetentionPolicy;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.compaction.CompactionPlanner;
 import dev.tutti.storage.compaction.Compactor;
@@ -57,7 +57,7 @@ final class WriteService implements ShardLog.Applier {
     private static final int MAX_MEMTABLE_AGE_TICKS = 60;
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final FileStore store;
     private final PartitionCache cache;
     private final ScanService scans;
@@ -82,11 +82,11 @@ final class WriteService implements ShardLog.Applier {
     WriteService(
             StorageTasks tasks,
             NodeLog nodeLog,
-            Catalog catalog,
+            FileCatalog catalog,
             PartitionCache cache,
             ScanService scans,
             StorageSettings settings,
-            Recovery.Result recovered,
+            ShardRecovery.Result recovered,
             Supplier<CompactionPlanner> planner) {
         this.planner = planner;
         this.tasks = tasks;
@@ -219,10 +219,10 @@ final class WriteService implements ShardLog.Applier {
     }
 
     /** The discard commits together with the flush of the last earlier write, so replay cannot undo it. */
-    CompletableFuture<Void> discard(@Nullable List<Integer> tableIds, BitSet ranges, long maxStamp) {
+    CompletableFuture<Void> discard(@Nullable List<Integer> tableIds, BitSet ranges, long maxHlcTime) {
         lastDiscard = log.awaitFrameBoundary()
                 .thenCompose(_ -> rotateMemtable(
-                        manifest -> manifest.addDiscard(tableIds, ranges.toByteArray(), maxStamp), ranges));
+                        manifest -> manifest.addDiscard(tableIds, ranges.toByteArray(), maxHlcTime), ranges));
         return lastDiscard.copy();
     }
 

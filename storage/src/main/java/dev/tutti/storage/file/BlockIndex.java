@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * entryCount (4), filterWordCount (4), entries, filter words (8 each), keys
- * entry: tableId (4), token (8), maxStamp (8), blockOffset (8), blockLength (4), offset within keys (4)
+ * entry: tableId (4), token (8), maxHlcTime (8), blockOffset (8), blockLength (4), offset within keys (4)
  * key:   sized partition key bytes, sized row key, column id (varint) if the offset has {@link #HAS_COLUMN}
  * </pre>
  *
@@ -37,7 +37,7 @@ final class BlockIndex {
     private static final int DETACHED_KEY_HEAP_BYTES = 40;
     private static final @Nullable DetachedKey[] NO_DETACHED_KEYS = new DetachedKey[0];
     private static final int TOKEN = 4;
-    private static final int MAX_STAMP = 12;
+    private static final int MAX_HLC_TIME = 12;
     private static final int BLOCK_OFFSET = 20;
     private static final int BLOCK_LENGTH = 28;
     private static final int KEY_OFFSET = 32;
@@ -124,8 +124,8 @@ final class BlockIndex {
         return Bytes.getLong(content, getEntryStart(entry) + TOKEN);
     }
 
-    long getMaxStamp(int entry) {
-        return Bytes.getLong(content, getEntryStart(entry) + MAX_STAMP);
+    long getMaxHlcTime(int entry) {
+        return Bytes.getLong(content, getEntryStart(entry) + MAX_HLC_TIME);
     }
 
     long getBlockOffset(int entry) {
@@ -146,7 +146,12 @@ final class BlockIndex {
         var key = new PartitionKey(getTableId(entry), getToken(entry), keys.readSizedBytes());
         var builder = new BlockIndexBuilder();
         builder.addEntry(
-                key, keys.readSizedBytes(), ROW_END, getMaxStamp(entry), getBlockOffset(entry), getBlockLength(entry));
+                key,
+                keys.readSizedBytes(),
+                ROW_END,
+                getMaxHlcTime(entry),
+                getBlockOffset(entry),
+                getBlockLength(entry));
         return new BlockIndex(builder.build().toByteArray());
     }
 
@@ -183,7 +188,7 @@ final class BlockIndex {
     int findSelected(int start, PartitionKey lowerBound, KeySelection selection) {
         int entry = start;
         while (entry < entryCount) {
-            if (!selection.includesStamp(getMaxStamp(entry))) {
+            if (!selection.includesHlcTime(getMaxHlcTime(entry))) {
                 entry++;
                 continue;
             }

@@ -21,7 +21,7 @@ final class BlockIndexBuilder {
     private int detachedBytes;
     private int lastKeyStart;
     private int entryCount;
-    private long maxStamp = Long.MIN_VALUE;
+    private long maxHlcTime = Long.MIN_VALUE;
 
     /** A key that belongs at keysOffset of keys. */
     private record KeyGap(int keysOffset, DetachedKey key) {}
@@ -34,13 +34,13 @@ final class BlockIndexBuilder {
             PartitionKey lastKey,
             byte[] lastRowKey,
             int lastColumnId,
-            long blockMaxStamp,
+            long blockMaxHlcTime,
             long blockOffset,
             int blockLength) {
         boolean hasColumn = lastColumnId != BlockIndex.ROW_END;
         entries.writeInt(lastKey.tableId())
                 .writeLong(lastKey.token())
-                .writeLong(blockMaxStamp)
+                .writeLong(blockMaxHlcTime)
                 .writeLong(blockOffset)
                 .writeInt(blockLength)
                 .writeInt(Math.addExact(keys.length(), detachedBytes) | (hasColumn ? BlockIndex.HAS_COLUMN : 0));
@@ -50,7 +50,7 @@ final class BlockIndexBuilder {
             keys.writeVarInt(lastColumnId);
         }
         entryCount++;
-        maxStamp = Math.max(maxStamp, blockMaxStamp);
+        maxHlcTime = Math.max(maxHlcTime, blockMaxHlcTime);
     }
 
     /** Releases the last entry's key if it is long. The file has a copy of it that ends at copyEndOffset. */
@@ -93,8 +93,8 @@ final class BlockIndexBuilder {
         return entryCount;
     }
 
-    long getMaxStamp() {
-        return maxStamp;
+    long getMaxHlcTime() {
+        return maxHlcTime;
     }
 
     /** Returns the stored form, less the detached keys. */

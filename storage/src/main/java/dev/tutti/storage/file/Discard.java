@@ -1,5 +1,6 @@
 package dev.tutti.storage.file;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,13 @@ import org.jspecify.annotations.Nullable;
  * @param sequence it applies to the files whose discard sequence is lower
  * @param tableIds null for all tables
  * @param rangeBits as {@link java.util.BitSet#toByteArray}
- * @param maxStamp the greatest hidden stamp
+ * @param maxHlcTime the greatest hidden HLC time
  */
-public record Discard(long sequence, @Nullable List<Integer> tableIds, byte[] rangeBits, long maxStamp) {
+public record Discard(
+        long sequence,
+        @Nullable List<Integer> tableIds,
+        byte[] rangeBits,
+        @JsonProperty("maxStamp") long maxHlcTime) {
     boolean coversTable(int tableId) {
         return tableIds == null || tableIds.contains(tableId);
     }

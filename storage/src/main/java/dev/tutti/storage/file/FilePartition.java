@@ -146,7 +146,7 @@ public final class FilePartition implements RowChunks {
         target.reset(Bytes.EMPTY);
         for (section.reset(reader.readData(source, segment, index, entry, entry)); section.next(); ) {
             if (section.hasKey(key)) {
-                section.openRows(target, source.getDiscardedStamp(key));
+                section.openRows(target, source.getDiscardedHlcTime(key));
                 break;
             }
         }

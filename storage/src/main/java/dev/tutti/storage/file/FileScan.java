@@ -11,8 +11,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates over a file's selected partitions. It reads neither segments nor blocks whose keys or greatest stamp the
- * selection excludes, but does not filter the atoms of the others by stamp. Methods block, and throw {@link
+ * Iterates over a file's selected partitions. It reads neither segments nor blocks whose keys or greatest HLC time the
+ * selection excludes, but does not filter the atoms of the others by HLC time. Methods block, and throw {@link
  * DamagedBlockException}.
  */
 final class FileScan implements PartitionIterator {
@@ -38,7 +38,7 @@ final class FileScan implements PartitionIterator {
     private boolean isSectionPending;
 
     private @Nullable PartitionKey key;
-    private long discardedStamp;
+    private long discardedHlcTime;
 
     FileScan(LiveFile source, KeySelection selection, BlockReader reader, boolean cachesIndexes) {
         this.reader = reader;
@@ -54,10 +54,10 @@ final class FileScan implements PartitionIterator {
             isSectionPending = false;
             if (section.hasSelectedToken(selection) && (key == null || !section.hasKey(key))) {
                 key = section.copyKey();
-                discardedStamp = source.getDiscardedStamp(key);
+                discardedHlcTime = source.getDiscardedHlcTime(key);
                 if (selection.includes(key)
-                        && discardedStamp < source.file().getSummary().maxStamp()) {
-                    section.openRows(row, discardedStamp);
+                        && discardedHlcTime < source.file().getSummary().maxHlcTime()) {
+                    section.openRows(row, discardedHlcTime);
                     return key;
                 }
             }
@@ -80,7 +80,7 @@ final class FileScan implements PartitionIterator {
                 return false;
             }
             isSectionPending = false;
-            section.openRows(row, discardedStamp);
+            section.openRows(row, discardedHlcTime);
         }
         return true;
     }

@@ -1,5 +1,6 @@
 package dev.tutti.storage.file;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.storage.rows.KeyPosition;
 import dev.tutti.storage.rows.KeySpan;
 import java.util.List;
@@ -14,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * @param filtersRows whether the filters hold the row hashes of {@link FilterHashes}
  */
 public record FileSummary(
-        byte[] rangeBits, long maxStamp, List<TableSummary> tables, int maxBlockBytes, boolean filtersRows) {
+        byte[] rangeBits,
+        @JsonProperty("maxStamp") long maxHlcTime,
+        List<TableSummary> tables,
+        int maxBlockBytes,
+        boolean filtersRows) {
     /**
      * Where a table's rows and tombstones are, and what the tombstones may delete in other files.
      *

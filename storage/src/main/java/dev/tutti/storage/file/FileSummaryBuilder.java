@@ -63,15 +63,15 @@ final class FileSummaryBuilder {
         isPartitionDeleted = false;
     }
 
-    /** Returns the row's greatest stamp. */
+    /** Returns the row's greatest HLC time. */
     long addRow(RowCursor row) {
-        long maxStamp = Long.MIN_VALUE;
+        long maxHlcTime = Long.MIN_VALUE;
         long minRowPurgeTime = PurgeTime.NEVER;
         boolean hasTombstone = false;
         boolean hasPlainCell = false;
         int mortalAtomBytes = 0;
         for (AtomCursor atom = new AtomCursor().reset(row); atom.next(); ) {
-            maxStamp = Math.max(maxStamp, atom.stamp());
+            maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
             minTimestamp = Math.min(minTimestamp, atom.timestamp());
             maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
             long purgeTime = PurgeTime.compute(atom);
@@ -105,12 +105,12 @@ final class FileSummaryBuilder {
             mortalRanges.set(range);
             deletedRowCount += hasTombstone && !hasPlainCell && row.isRegular() ? 1 : 0;
         }
-        return maxStamp;
+        return maxHlcTime;
     }
 
-    FileSummary build(long maxStamp, int maxBlockBytes, boolean filtersRows) {
+    FileSummary build(long maxHlcTime, int maxBlockBytes, boolean filtersRows) {
         finishTable();
-        return new FileSummary(ranges.toByteArray(), maxStamp, tables, maxBlockBytes, filtersRows);
+        return new FileSummary(ranges.toByteArray(), maxHlcTime, tables, maxBlockBytes, filtersRows);
     }
 
     private void finishTable() {

@@ -89,7 +89,7 @@ public final class LiveFile {
 
     /** Returns the ranges that may hold a visible atom of the table. The caller must not modify the result. */
     public BitSet getRanges(int tableId) {
-        return subtractDiscards(tableId, file.getSummary().maxStamp());
+        return subtractDiscards(tableId, file.getSummary().maxHlcTime());
     }
 
     /** Returns the ranges in which no discard hides any atom of the table. The caller must not modify the result. */
@@ -102,10 +102,10 @@ public final class LiveFile {
         return ownedRanges;
     }
 
-    private BitSet subtractDiscards(int tableId, long minHiddenStamp) {
+    private BitSet subtractDiscards(int tableId, long minHiddenHlcTime) {
         BitSet remaining = discards.isEmpty() ? ownedRanges : (BitSet) ownedRanges.clone();
         for (Discard discard : discards) {
-            if (discard.maxStamp() >= minHiddenStamp && discard.coversTable(tableId)) {
+            if (discard.maxHlcTime() >= minHiddenHlcTime && discard.coversTable(tableId)) {
                 remaining.andNot(discard.getRanges());
             }
         }
@@ -161,21 +161,21 @@ public final class LiveFile {
         return !discards.isEmpty() || !damagedBlocks.isEmpty();
     }
 
-    /** Returns the stamp at or below which the partition's atoms are hidden, or {@link #NOTHING_DISCARDED}. */
-    long getDiscardedStamp(PartitionKey key) {
+    /** Returns the HLC time at or below which the partition's atoms are hidden, or {@link #NOTHING_DISCARDED}. */
+    long getDiscardedHlcTime(PartitionKey key) {
         if (!hasHiddenAtoms()) {
             return NOTHING_DISCARDED;
         }
         if (isHiddenByDamage(key)) {
             return Long.MAX_VALUE;
         }
-        long stamp = NOTHING_DISCARDED;
+        long hlcTime = NOTHING_DISCARDED;
         for (Discard discard : discards) {
             if (discard.covers(key.tableId(), file.getRange(key.token()))) {
-                stamp = Math.max(stamp, discard.maxStamp());
+                hlcTime = Math.max(hlcTime, discard.maxHlcTime());
             }
         }
-        return stamp;
+        return hlcTime;
     }
 
     /**
@@ -193,7 +193,7 @@ public final class LiveFile {
         int lastRange = file.getRange(index.getToken(entry));
         return start.tableId() == tableId
                 && discards.stream()
-                        .anyMatch(discard -> discard.maxStamp() >= index.getMaxStamp(entry)
+                        .anyMatch(discard -> discard.maxHlcTime() >= index.getMaxHlcTime(entry)
                                 && discard.coversTable(tableId)
                                 && discard.getRanges().nextClearBit(firstRange) > lastRange);
     }
@@ -216,7 +216,7 @@ public final class LiveFile {
 
     /** Returns whether the summary admits a selected atom in span, which is one of {@link #getSpans}. */
     boolean overlaps(KeySelection selection, KeySpan span) {
-        return selection.includesStamp(file.getSummary().maxStamp())
+        return selection.includesHlcTime(file.getSummary().maxHlcTime())
                 && selection.overlaps(span)
                 && selection.getRanges().intersects(ranges)
                 && file.getSummary().tables().stream().anyMatch(table -> selection.includesTable(table.tableId()));

@@ -5,8 +5,8 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.KeySelection;
-import dev.tutti.storage.rows.RowFilter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Section {
     private final ByteReader input = new ByteReader();
-    private @Nullable RowFilter discardFilter;
+    private @Nullable AtomFilter discardFilter;
     private int tableId;
     private long token;
     private int keyOffset;
@@ -73,14 +73,14 @@ final class Section {
         return new PartitionKey(tableId, token, Arrays.copyOfRange(input.array(), keyOffset, keyOffset + keyLength));
     }
 
-    /** Resets target to the rows, without the atoms at or below discardedStamp; see {@link LiveFile}. */
-    void openRows(RowCursor target, long discardedStamp) {
+    /** Resets target to the rows, without the atoms at or below discardedHlcTime; see {@link LiveFile}. */
+    void openRows(RowCursor target, long discardedHlcTime) {
         target.reset(input.array(), rowsOffset, rowsLength);
-        if (discardedStamp != LiveFile.NOTHING_DISCARDED) {
+        if (discardedHlcTime != LiveFile.NOTHING_DISCARDED) {
             if (discardFilter == null) {
-                discardFilter = new RowFilter();
+                discardFilter = new AtomFilter();
             }
-            discardFilter.filterRowList(target, atom -> atom.stamp() > discardedStamp);
+            discardFilter.filterRowList(target, atom -> atom.hlcTime() > discardedHlcTime);
         }
     }
 }

@@ -48,7 +48,7 @@ public final class SortedFileWriter {
     private int sectionRowsOffset;
     private int lastRowOffset;
     private int maxBlockBytes;
-    private long blockMaxStamp = Long.MIN_VALUE;
+    private long blockMaxHlcTime = Long.MIN_VALUE;
 
     SortedFileWriter(FileStore store, long fileId, UUID uniqueId, FileOptions options) {
         this.uniqueId = uniqueId;
@@ -90,7 +90,7 @@ public final class SortedFileWriter {
         if (filtersRows && row.isRegular() && FilterHashes.isListable(row.keyLength())) {
             listRow(row);
         }
-        blockMaxStamp = Math.max(blockMaxStamp, summary.addRow(row));
+        blockMaxHlcTime = Math.max(blockMaxHlcTime, summary.addRow(row));
         if (row.rowLength() >= MIN_UNBUFFERED_BLOCK_COUNT * blockBytes) {
             writeRowBlock(row);
         } else {
@@ -163,19 +163,20 @@ public final class SortedFileWriter {
 
     private void finishBlock(PartitionKey key, byte[] rowKey, int columnId, boolean isLast) throws IOException {
         if (writtenRow == null) {
-            segment.addEntry(key, rowKey, columnId, blockMaxStamp, getOffset(), appendBlock(block, true));
+            segment.addEntry(key, rowKey, columnId, blockMaxHlcTime, getOffset(), appendBlock(block, true));
         } else {
-            segment.addEntry(key, rowKey, columnId, blockMaxStamp, writtenRow.blockOffset(), writtenRow.blockLength());
+            segment.addEntry(
+                    key, rowKey, columnId, blockMaxHlcTime, writtenRow.blockOffset(), writtenRow.blockLength());
             writtenRow = null;
         }
         maxBlockBytes = Math.max(maxBlockBytes, block.length());
         block.clear();
-        blockMaxStamp = Long.MIN_VALUE;
+        blockMaxHlcTime = Long.MIN_VALUE;
         if (isLast
                 || segment.getKeyBytes() >= MAX_SEGMENT_KEY_BYTES
                 || segment.getEntryCount() >= store.getSettings().blockBytes() / BLOCK_BYTES_PER_SEGMENT_ENTRY) {
             root.addEntry(
-                    key, rowKey, columnId, segment.getMaxStamp(), getOffset(), appendBlock(segment.build(), false));
+                    key, rowKey, columnId, segment.getMaxHlcTime(), getOffset(), appendBlock(segment.build(), false));
             // The segment's index ends with the same key.
             root.detachLastKey(getOffset());
             segment = new BlockIndexBuilder();
@@ -235,7 +236,8 @@ public final class SortedFileWriter {
         finishBlock(lastKey, BlockIndex.PARTITION_END, BlockIndex.ROW_END, true);
         int rootLength = appendRoot();
         int summaryLength = appendBlock(
-                new ByteWriter().writeBytes(Cbor.encode(summary.build(root.getMaxStamp(), maxBlockBytes, filtersRows))),
+                new ByteWriter()
+                        .writeBytes(Cbor.encode(summary.build(root.getMaxHlcTime(), maxBlockBytes, filtersRows))),
                 true);
         new Trailer(uniqueId, rootLength, summaryLength).write(getOffset(), unwritten);
         writeAndSync();

@@ -60,19 +60,19 @@ public final class Memtable {
     }
 
     private void addRows(PartitionKey key, byte[] rows, RowTreeEditor editor) {
-        long maxStamp = recordTimes(key.tableId(), rows);
+        long maxHlcTime = recordTimes(key.tableId(), rows);
         int range = Tokens.getRange(key.token(), tablesByRange.length());
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
         if (table != null && slot >= 0) {
-            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor), maxStamp);
+            table.replacePartition(slot, table.getPartition(slot).merge(rows, editor), maxHlcTime);
             return;
         }
         if (table == null || table.isFull()) {
             table = table == null ? new PartitionTable(INITIAL_TABLE_CAPACITY) : table.createLargerCopy();
             tablesByRange.set(range, table);
         }
-        table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxStamp);
+        table.insertPartition(key, MemtablePartition.create(key, rows, editor), maxHlcTime);
         insertedBytes += PARTITION_OVERHEAD_BYTES + key.bytes().length + rows.length;
         recordRange(key.tableId(), range);
     }
@@ -97,14 +97,14 @@ public final class Memtable {
         });
     }
 
-    /** Lowers the table's least timestamp, and returns the greatest stamp of the rows. */
+    /** Lowers the table's least timestamp, and returns the greatest HLC time of the rows. */
     private long recordTimes(int tableId, byte[] rows) {
-        long maxStamp = Long.MIN_VALUE;
+        long maxHlcTime = Long.MIN_VALUE;
         long minTimestamp = minTimestampsByTable.get(tableId);
         var atom = new AtomCursor();
         for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
             for (boolean hasAtom = atom.reset(row).next(); hasAtom; hasAtom = atom.nextDistinct()) {
-                maxStamp = Math.max(maxStamp, atom.stamp());
+                maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
                 maxValueBytes = Math.max(maxValueBytes, atom.valueLength());
                 if (atom.timestamp() < minTimestamp) {
                     minTimestamp = atom.timestamp();
@@ -112,7 +112,7 @@ public final class Memtable {
                 }
             }
         }
-        return maxStamp;
+        return maxHlcTime;
     }
 
     /** Returns the least timestamp written to the table, or {@link Long#MAX_VALUE}. */
@@ -169,7 +169,7 @@ public final class Memtable {
         return insertedBytes == 0;
     }
 
-    /** Lazily returns the partitions that may have a selected atom, with atoms of any stamp. */
+    /** Lazily returns the partitions that may have a selected atom, with atoms of any HLC time. */
     public MemtableScan scan(KeySelection selection) {
         return new MemtableScan(this, selection);
     }

@@ -72,9 +72,9 @@ public final class MemtableScan implements PartitionIterator {
             return false;
         }
         if (pendingRanges == null) {
-            pendingRanges = selection.includesAllStamps()
+            pendingRanges = selection.includesAllHlcTimes()
                     ? findOccupiedRanges(memtable)
-                    : findRangesWithSelectedStamps(memtable);
+                    : findRangesWithSelectedHlcTimes(memtable);
         }
         if (pendingRanges.isEmpty()) {
             return false;
@@ -112,7 +112,7 @@ public final class MemtableScan implements PartitionIterator {
         return rangesByTable;
     }
 
-    private NavigableMap<Integer, BitSet> findRangesWithSelectedStamps(Memtable memtable) {
+    private NavigableMap<Integer, BitSet> findRangesWithSelectedHlcTimes(Memtable memtable) {
         var rangesByTable = new TreeMap<Integer, BitSet>();
         selection.getRanges().stream().forEach(range -> {
             PartitionTable table = memtable.getTable(range);

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionTable {
     /**
      * Two words per slot, in one cache line: a tag with the table id in the high half and the key's hash in the low
-     * half, then the partition's greatest stamp.
+     * half, then the partition's greatest HLC time.
      */
     private final long[] slotWords;
 
@@ -64,8 +64,8 @@ final class PartitionTable {
         return MemtablePartition.fromStored(Objects.requireNonNull(partitions.getAcquire(slot)));
     }
 
-    void replacePartition(int slot, MemtablePartition partition, long writeStamp) {
-        slotWords[2 * slot + 1] = Math.max(slotWords[2 * slot + 1], writeStamp);
+    void replacePartition(int slot, MemtablePartition partition, long writeHlcTime) {
+        slotWords[2 * slot + 1] = Math.max(slotWords[2 * slot + 1], writeHlcTime);
         partitions.setRelease(slot, partition.toStored());
     }
 
@@ -73,18 +73,18 @@ final class PartitionTable {
         return 3 * size >= 2 * partitions.length();
     }
 
-    void insertPartition(PartitionKey key, MemtablePartition partition, long maxStamp) {
-        insertStored(computeTag(key), maxStamp, partition.toStored());
+    void insertPartition(PartitionKey key, MemtablePartition partition, long maxHlcTime) {
+        insertStored(computeTag(key), maxHlcTime, partition.toStored());
     }
 
-    private void insertStored(long tag, long maxStamp, Object stored) {
+    private void insertStored(long tag, long maxHlcTime, Object stored) {
         int mask = partitions.length() - 1;
         int slot = (int) tag & mask;
         while (partitions.getPlain(slot) != null) {
             slot = (slot + 1) & mask;
         }
         slotWords[2 * slot] = tag;
-        slotWords[2 * slot + 1] = maxStamp;
+        slotWords[2 * slot + 1] = maxHlcTime;
         partitions.setRelease(slot, stored);
         size++;
     }
@@ -100,7 +100,7 @@ final class PartitionTable {
         return copy;
     }
 
-    /** Passes the table id of every partition that may have a selected stamp, without touching the partitions. */
+    /** Passes the table id of every partition that may have a selected HLC time, without touching the partitions. */
     void forEachTableId(KeySelection selection, IntConsumer action) {
         for (int slot = 0; slot < partitions.length(); slot++) {
             if (isSelected(slot, selection)) {
@@ -109,7 +109,7 @@ final class PartitionTable {
         }
     }
 
-    /** Passes the partitions of a table that may have a selected stamp, without touching the others. */
+    /** Passes the partitions of a table that may have a selected HLC time, without touching the others. */
     void forEachPartition(int tableId, KeySelection selection, Consumer<MemtablePartition> action) {
         for (int slot = 0; slot < partitions.length(); slot++) {
             if (isSelected(slot, selection) && getTableId(slot) == tableId) {
@@ -118,9 +118,9 @@ final class PartitionTable {
         }
     }
 
-    /** The stamp is tested first, since most scans are of recent writes and it saves loading the reference. */
+    /** The HLC time is tested first, since most scans are of recent writes and it saves loading the reference. */
     private boolean isSelected(int slot, KeySelection selection) {
-        return selection.includesStamp(slotWords[2 * slot + 1]) && partitions.getAcquire(slot) != null;
+        return selection.includesHlcTime(slotWords[2 * slot + 1]) && partitions.getAcquire(slot) != null;
     }
 
     private int getTableId(int slot) {

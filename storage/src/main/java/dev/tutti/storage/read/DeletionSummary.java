@@ -67,7 +67,7 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
     static boolean isOmittedRangeTombstone(RowCursor row, AtomCursor atom, ReadCommand command) {
         return row.keyKind() == RowKeys.RANGE_TOMBSTONE
                 && atom.reset(row).next()
-                && atom.stamp() <= command.hashedStamp();
+                && atom.hlcTime() <= command.hashedHlcTime();
     }
 
     /**
@@ -107,15 +107,15 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
                 : known;
         // An IN restriction may have thousands of slices.
         var withoutSlices = new ReadCommand(origin.key(), List.of(), origin.isReversed(), 0, origin.nowSeconds())
-                .withVisibility(origin.hiddenColumnIds(), origin.repairedStamp(), origin.hashedStamp());
+                .withVisibility(origin.hiddenColumnIds(), origin.repairedHlcTime(), origin.hashedHlcTime());
         return new DeletionSummary(withoutSlices, omittedRanges, headerRows.toByteArray(), omittedRows);
     }
 
     /** Returns this summary with the hashes that command would find, or null if command cannot use it. */
     @Nullable
     DeletionSummary adaptTo(ReadCommand command) {
-        if (command.hashedStamp() < origin.hashedStamp()
-                || command.repairedStamp() < origin.repairedStamp()
+        if (command.hashedHlcTime() < origin.hashedHlcTime()
+                || command.repairedHlcTime() < origin.repairedHlcTime()
                 || command.nowSeconds() < origin.nowSeconds()
                 || !command.hiddenColumnIds().containsAll(origin.hiddenColumnIds())) {
             return null;
@@ -123,12 +123,12 @@ record DeletionSummary(ReadCommand origin, OmittedRanges omittedRanges, byte[] h
         if (!hasHash()) {
             return this;
         }
-        if (command.repairedStamp() >= origin.hashedStamp()) {
+        if (command.repairedHlcTime() >= origin.hashedHlcTime()) {
             var ranges =
                     new OmittedRanges(omittedRanges.deletions, omittedRanges.maxTimestamp, omittedRanges.sizeBytes, 0);
             return new DeletionSummary(origin, ranges, headerRows, new OmittedRows(omittedRows.slice, 0));
         }
-        boolean hashesSameAtoms = command.repairedStamp() == origin.repairedStamp()
+        boolean hashesSameAtoms = command.repairedHlcTime() == origin.repairedHlcTime()
                 && command.hiddenColumnIds().size() == origin.hiddenColumnIds().size();
         return hashesSameAtoms ? this : null;
     }

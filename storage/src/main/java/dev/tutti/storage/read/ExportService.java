@@ -6,8 +6,8 @@ import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.ShippedFile;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.file.FileSummary.TableSummary;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
@@ -28,13 +28,13 @@ public final class ExportService {
     /** Smaller files are scanned, which leaves one file at the receiver for all of them. */
     private static final int MIN_SHIPPED_BLOCK_COUNT = 8;
 
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final DamageTracker damage;
     private final ScanService scans;
     private final StorageSettings settings;
     private final Set<Long> rejectedFileIds = new HashSet<>();
 
-    public ExportService(Catalog catalog, DamageTracker damage, ScanService scans, StorageSettings settings) {
+    public ExportService(FileCatalog catalog, DamageTracker damage, ScanService scans, StorageSettings settings) {
         this.catalog = catalog;
         this.damage = damage;
         this.scans = scans;
@@ -44,7 +44,7 @@ public final class ExportService {
     /** See {@link dev.tutti.storage.StorageEngine#openExport}. */
     public Export openExport(ScanRequest request, long minShippedBytes) {
         var selection = new KeySelection(request, settings.rangeCount());
-        boolean mayShip = selection.includesAllStamps()
+        boolean mayShip = selection.includesAllHlcTimes()
                 && request.afterKey() == null
                 && damage.checkRanges(request.ranges()) == null;
         List<LiveFile> eligibleFiles = catalog.getView().files().select(selection).stream()

@@ -2,9 +2,9 @@ package dev.tutti.storage.read;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ListedPartition;
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.core.data.RangeListing;
+import dev.tutti.core.data.RangeScan;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
@@ -49,28 +49,28 @@ final class RangeReader {
     }
 
     /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
-    ReadResult read(ReadCommand command, ListingScope scope, View view) {
+    ReadResult read(ReadCommand command, RangeScanScope scope, View view) {
         MergedPartitions partitions =
                 openPartitions(KeySelection.selectRangesAfter(command.key(), scope.ranges(), rangeCount), view);
         output.clear();
         examinedRowCount = 0;
         long omittedValueBytes = 0;
-        int remainingCount = Math.min(scope.rowLimit(), RangeListing.MAX_ROW_COUNT);
+        int remainingCount = Math.min(scope.rowLimit(), RangeScan.MAX_ROW_COUNT);
         for (PartitionKey key = partitions.nextPartition(); key != null; key = partitions.nextPartition()) {
             int partitionRowLimit = Math.min(command.liveRowLimit(), remainingCount);
             var partition = new ListedPartition(
                     key, readRows(command.selectPartition(key, partitionRowLimit), partitions.getUnfilteredRows()));
-            RangeListing.appendPartition(partition, output);
+            RangeScan.appendPartition(partition, output);
             remainingCount -= partition.result() == null ? 1 : Math.max(1, builder.getLiveRowCount());
             omittedValueBytes += builder.getOmittedValueBytes();
             if (remainingCount <= 0
                     || omittedValueBytes >= ReadResultBuilder.MAX_OMITTED_VALUE_BYTES
-                    || examinedRowCount >= RangeListing.MAX_ROW_COUNT
+                    || examinedRowCount >= RangeScan.MAX_ROW_COUNT
                     || output.length() >= ReadResultBuilder.MAX_RESULT_BYTES) {
-                return RangeListing.finish(output, true);
+                return RangeScan.finish(output, true);
             }
         }
-        return RangeListing.finish(output, false);
+        return RangeScan.finish(output, false);
     }
 
     private MergedPartitions openPartitions(KeySelection selection, View view) {
@@ -111,7 +111,7 @@ final class RangeReader {
 
     private void countExaminedRows(int rowCount) {
         examinedRowCount += rowCount;
-        if (examinedRowCount > 2 * RangeListing.MAX_ROW_COUNT && loopCache != null) {
+        if (examinedRowCount > 2 * RangeScan.MAX_ROW_COUNT && loopCache != null) {
             throw new WouldBlockException();
         }
     }

@@ -1,7 +1,7 @@
 package dev.tutti.storage.read;
 
-import dev.tutti.core.data.ListingScope;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
@@ -13,8 +13,8 @@ import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
@@ -54,7 +54,7 @@ public final class ReadService {
     private static final CompletableFuture<Boolean> NOW = CompletableFuture.completedFuture(true);
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final DamageTracker damage;
     private final FileStore store;
     private final PartitionCache cache;
@@ -72,7 +72,7 @@ public final class ReadService {
     private long blockCount;
 
     public ReadService(
-            StorageTasks tasks, Catalog catalog, DamageTracker damage, FileStore store, StorageSettings settings) {
+            StorageTasks tasks, FileCatalog catalog, DamageTracker damage, FileStore store, StorageSettings settings) {
         this.store = store;
         this.tasks = tasks;
         this.catalog = catalog;
@@ -106,7 +106,7 @@ public final class ReadService {
     }
 
     /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
-    public void listPartitions(ReadCommand command, ListingScope scope, ReadCallback callback) {
+    public void listPartitions(ReadCommand command, RangeScanScope scope, ReadCallback callback) {
         if (!checkReadable(damage.checkRanges(scope.ranges()), callback)) {
             return;
         }

@@ -4,8 +4,8 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
 import dev.tutti.storage.StorageSettings;
-import dev.tutti.storage.catalog.Catalog;
 import dev.tutti.storage.catalog.DamageTracker;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.View;
 import dev.tutti.storage.file.FileSet;
 import dev.tutti.storage.file.LiveFile;
@@ -25,14 +25,14 @@ public final class ScanService {
     private record OpenScan(ViewScanner scanner, List<LiveFile> pinnedFiles) {}
 
     private final StorageTasks tasks;
-    private final Catalog catalog;
+    private final FileCatalog catalog;
     private final DamageTracker damage;
     private final StorageSettings settings;
     private final Map<Long, OpenScan> scansById = new HashMap<>();
     private long nextScanId;
     private long blockCount;
 
-    public ScanService(StorageTasks tasks, Catalog catalog, DamageTracker damage, StorageSettings settings) {
+    public ScanService(StorageTasks tasks, FileCatalog catalog, DamageTracker damage, StorageSettings settings) {
         this.tasks = tasks;
         this.catalog = catalog;
         this.damage = damage;

@@ -12,10 +12,10 @@ import dev.tutti.storage.file.LayerScan;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.MergeMemory;
 import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.rows.AtomFilter;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.MergedPartitions;
 import dev.tutti.storage.rows.PartitionIterator;
-import dev.tutti.storage.rows.RowFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +37,8 @@ final class ViewScanner implements PartitionScanner {
     private final MergedPartitions partitions;
     private final long maxEntryBytes;
     private final long memoryBytes;
-    private final RowFilter stampFilter = new RowFilter();
-    private final Predicate<AtomCursor> hasSelectedStamp;
+    private final AtomFilter hlcTimeFilter = new AtomFilter();
+    private final Predicate<AtomCursor> hasSelectedHlcTime;
     private final Consumer<DamagedBlockException> damageHandler;
     private final LongConsumer closeHandler;
     private @Nullable StorageException failure;
@@ -68,7 +68,7 @@ final class ViewScanner implements PartitionScanner {
         this.damageHandler = damageHandler;
         this.closeHandler = closeHandler;
         failure = refusal;
-        hasSelectedStamp = atom -> selection.includesStamp(atom.stamp());
+        hasSelectedHlcTime = atom -> selection.includesHlcTime(atom.hlcTime());
         this.minFragmentBytes = minFragmentBytes;
         fileScans = new CopyOnWriteArrayList<>(files.openScans(selection, minFragmentBytes));
         maxEntryBytes =
@@ -136,7 +136,7 @@ final class ViewScanner implements PartitionScanner {
 
     private @Nullable RowCursor findSelectedRow() {
         while (partitions.nextRowIncludingShadowed()) {
-            RowCursor selected = partitions.isRowShadowed() ? null : selectStamps(partitions.getRow());
+            RowCursor selected = partitions.isRowShadowed() ? null : selectHlcTimes(partitions.getRow());
             isRowSkipped = selected == null;
             if (!isRowSkipped || includesSkippedRows) {
                 return isRowSkipped ? partitions.getRow() : selected;
@@ -145,8 +145,8 @@ final class ViewScanner implements PartitionScanner {
         return null;
     }
 
-    private @Nullable RowCursor selectStamps(RowCursor mergedRow) {
-        return selection.includesAllStamps() ? mergedRow : stampFilter.filterRow(mergedRow, hasSelectedStamp);
+    private @Nullable RowCursor selectHlcTimes(RowCursor mergedRow) {
+        return selection.includesAllHlcTimes() ? mergedRow : hlcTimeFilter.filterRow(mergedRow, hasSelectedHlcTime);
     }
 
     @Override

@@ -9,14 +9,14 @@ import java.util.BitSet;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
-/** The partitions and stamps that a scan covers. Immutable. */
+/** The partitions and HLC times that a scan covers. Immutable. */
 public final class KeySelection {
     private static final PartitionKey BEFORE_ALL = new PartitionKey(-1, Long.MIN_VALUE, Bytes.EMPTY);
 
     private final int @Nullable [] tableIds;
     private final BitSet ranges;
     private final int rangeCount;
-    private final long minStampExclusive;
+    private final long minHlcTimeExclusive;
     private final PartitionKey afterKey;
     private final KeySpan span;
 
@@ -25,7 +25,7 @@ public final class KeySelection {
                 sortTableIds(request.tableIds()),
                 request.ranges().get(0, rangeCount),
                 rangeCount,
-                request.minStampExclusive(),
+                request.minHlcTimeExclusive(),
                 request.afterKey() == null ? BEFORE_ALL : request.afterKey(),
                 KeySpan.ALL);
     }
@@ -34,13 +34,13 @@ public final class KeySelection {
             int @Nullable [] tableIds,
             BitSet ranges,
             int rangeCount,
-            long minStampExclusive,
+            long minHlcTimeExclusive,
             PartitionKey afterKey,
             KeySpan span) {
         this.tableIds = tableIds;
         this.ranges = ranges;
         this.rangeCount = rangeCount;
-        this.minStampExclusive = minStampExclusive;
+        this.minHlcTimeExclusive = minHlcTimeExclusive;
         this.afterKey = afterKey;
         this.span = span;
     }
@@ -58,13 +58,13 @@ public final class KeySelection {
     /** Selects the partitions above afterKey in its table and in ranges, which must not be modified. */
     public static KeySelection selectRangesAfter(PartitionKey afterKey, BitSet ranges, int rangeCount) {
         return new KeySelection(
-                new int[] {afterKey.tableId()}, ranges, rangeCount, ScanRequest.ALL_STAMPS, afterKey, KeySpan.ALL);
+                new int[] {afterKey.tableId()}, ranges, rangeCount, ScanRequest.ALL_HLC_TIMES, afterKey, KeySpan.ALL);
     }
 
     /** Selects every atom of the tables, or of all tables if tableIds is null. */
     public static KeySelection selectTables(@Nullable Collection<Integer> tableIds, int rangeCount) {
         return new KeySelection(
-                new ScanRequest(tableIds, createAllRanges(rangeCount), ScanRequest.ALL_STAMPS, null), rangeCount);
+                new ScanRequest(tableIds, createAllRanges(rangeCount), ScanRequest.ALL_HLC_TIMES, null), rangeCount);
     }
 
     /** Returns the part of this selection that lies in both otherSpan and otherRanges. */
@@ -72,12 +72,12 @@ public final class KeySelection {
         var commonRanges = (BitSet) ranges.clone();
         commonRanges.and(otherRanges);
         return new KeySelection(
-                tableIds, commonRanges, rangeCount, minStampExclusive, afterKey, span.intersect(otherSpan));
+                tableIds, commonRanges, rangeCount, minHlcTimeExclusive, afterKey, span.intersect(otherSpan));
     }
 
     /** Returns the part of this selection above includedKey. */
     public KeySelection selectAfter(PartitionKey includedKey) {
-        return new KeySelection(tableIds, ranges, rangeCount, minStampExclusive, includedKey, span);
+        return new KeySelection(tableIds, ranges, rangeCount, minHlcTimeExclusive, includedKey, span);
     }
 
     /** Returns whether the selection may include a partition of otherSpan. */
@@ -98,13 +98,13 @@ public final class KeySelection {
         return ranges;
     }
 
-    /** Returns whether data whose greatest stamp is maxStamp may hold a selected atom. */
-    public boolean includesStamp(long maxStamp) {
-        return maxStamp > minStampExclusive || includesAllStamps();
+    /** Returns whether data whose greatest HLC time is maxHlcTime may hold a selected atom. */
+    public boolean includesHlcTime(long maxHlcTime) {
+        return maxHlcTime > minHlcTimeExclusive || includesAllHlcTimes();
     }
 
-    public boolean includesAllStamps() {
-        return minStampExclusive == ScanRequest.ALL_STAMPS;
+    public boolean includesAllHlcTimes() {
+        return minHlcTimeExclusive == ScanRequest.ALL_HLC_TIMES;
     }
 
     public boolean includesTable(int tableId) {

@@ -26,7 +26,7 @@ public final class MergedPartitions implements RowIterator {
     private final MergedRows rows;
     private final RangeDeletionWindow rangeDeletions;
     private final AtomCursor tombstone = new AtomCursor();
-    private final RowFilter shadowFilter = new RowFilter();
+    private final AtomFilter shadowFilter = new AtomFilter();
     private final Predicate<AtomCursor> isUnshadowed = this::isUnshadowed;
     private long partitionDeletionTimestamp;
     private long deletionTimestamp;

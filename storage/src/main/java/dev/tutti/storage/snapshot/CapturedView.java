@@ -1,7 +1,7 @@
 package dev.tutti.storage.snapshot;
 
 import dev.tutti.storage.ScanRequest;
-import dev.tutti.storage.catalog.Catalog;
+import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.Manifest;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 public record CapturedView(SavedView view, List<Path> paths) {
     /** See {@link dev.tutti.storage.StorageEngine#captureView}. Call it on the engine's loop. */
     public static CapturedView capture(
-            Catalog catalog, FileStore store, List<ScanRequest> requests, String namePrefix) {
+            FileCatalog catalog, FileStore store, List<ScanRequest> requests, String namePrefix) {
         Manifest manifest = catalog.getManifest();
         Map<Long, SortedFile> filesById = requests.stream()
                 .map(request -> new KeySelection(request, manifest.layout().rangeCount()))

@@ -19,9 +19,9 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One loop's view of the network. A killed peer is reported within a millisecond and a silent one within seconds;
- * after that, {@link #send} returns false until the peer is reachable again. Since no payload is ever altered, a
- * handler that finds one malformed has a bug, and its exception stops the process.
+ * One loop's view of the network. A killed peer is reported within a millisecond and an unresponsive one within
+ * seconds; after that, {@link #send} returns false until the peer is reachable again. Since no payload is ever altered,
+ * a handler that finds one malformed has a bug, and its exception stops the process.
  */
 final class SimulatedTransport implements Transport {
     private static final long MAX_REFUSAL_DELAY_NANOS = 1_000_000;

@@ -6,9 +6,9 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
@@ -78,7 +78,7 @@ public final class Auditor {
         cursor = replica.getId();
         long previousCount = auditedRangeCount;
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
-        for (Link link : replica.getLinks()) {
+        for (ReplicaLink link : replica.getLinks()) {
             steps.add(() -> auditBatch(List.of(link)).exceptionally(failure -> {
                 link.peer.recordFailure(failure);
                 return null;
@@ -111,9 +111,9 @@ public final class Auditor {
     /** Audits every range against every peer, and fails if any comparison does. */
     public CompletableFuture<Void> auditAll() {
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
-        for (Peer peer : table.getPeers()) {
-            var batches = new ArrayList<List<Link>>();
-            for (Link link : peer.getLinks()) {
+        for (PeerShard peer : table.getPeers()) {
+            var batches = new ArrayList<List<ReplicaLink>>();
+            for (ReplicaLink link : peer.getLinks()) {
                 if (batches.isEmpty()
                         || batches.getLast().size() == MAX_BATCH_RANGE_COUNT
                         || !batches.getLast().getFirst().replica.keyspace.equals(link.replica.keyspace)) {
@@ -144,7 +144,7 @@ public final class Auditor {
                 : LocalScan.readRanges(context.transfer(), tableIds, ranges, Purpose.AUDIT);
     }
 
-    private CompletableFuture<Void> auditBatch(List<Link> links) {
+    private CompletableFuture<Void> auditBatch(List<ReplicaLink> links) {
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
         for (TableMetadata definition : context.getMetadata().getTables(links.getFirst().replica.keyspace.keyspaceId)) {
             steps.add(() -> auditTable(links, definition));
@@ -152,7 +152,7 @@ public final class Auditor {
         return runInOrder(steps).thenRun(() -> auditedRangeCount += links.size());
     }
 
-    private CompletableFuture<?> auditTable(List<Link> links, TableMetadata definition) {
+    private CompletableFuture<?> auditTable(List<ReplicaLink> links, TableMetadata definition) {
         if (!links.stream().allMatch(link -> link.isCurrent() && link.replica.isReady())) {
             return CompletableFuture.failedFuture(new TransferException("a range to audit is moving or not ready"));
         }
@@ -192,7 +192,7 @@ public final class Auditor {
     private static void checkSource(PullResponse response, long[] watermarks) {
         for (int index = 0; index < watermarks.length; index++) {
             if (!SourceFlags.has(response.flags()[index], SourceFlags.CONFIRMED)
-                    || response.completeStamps()[index] < watermarks[index]) {
+                    || response.completeHlcTimes()[index] < watermarks[index]) {
                 throw new TransferException("the source of the audit has not caught up");
             }
         }

@@ -7,8 +7,8 @@ import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PartitionRepairRequest;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.transfer.TransferException;
 import java.util.HashMap;
@@ -47,7 +47,7 @@ public final class PartitionRepairer {
                 .register(
                         PullProtocol.REPAIR_PARTITION,
                         (_, request) -> discarder
-                                .waitUntilFillStarts(request.keyspaceId(), getRange(request))
+                                .waitUntilBootstrapStarts(request.keyspaceId(), getRange(request))
                                 .thenCompose(_ -> handleRequest(request)));
     }
 
@@ -75,7 +75,7 @@ public final class PartitionRepairer {
 
     private CompletableFuture<Long> startRepair(PartitionRepairRequest request) {
         int range = getRange(request);
-        Link link = table.getLink(RangeReplica.createId(request.keyspaceId(), range), request.source());
+        ReplicaLink link = table.getLink(RangeReplica.createId(request.keyspaceId(), range), request.source());
         if (link == null || link.replica.isDiscarding()) {
             return CompletableFuture.failedFuture(
                     new TransferException("range=" + range + " cannot take rows from " + request.source()));

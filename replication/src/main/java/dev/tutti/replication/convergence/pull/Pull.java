@@ -5,12 +5,12 @@ import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
+import dev.tutti.replication.convergence.state.PeerShard;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
-import dev.tutti.replication.convergence.state.Witness;
 import dev.tutti.replication.transfer.ImportGuard;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
@@ -35,21 +35,24 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pull {
     public record Factory(ConvergenceContext context, ReplicaTable table, StateStore store) {
-        /** Pulls what the replicas may lack. Nothing at or below their completeStamp is sent, so no purge is undone. */
-        Pull createRangePull(List<Link> links, Purpose purpose, long seal) {
+        /**
+         * Pulls what the replicas may lack. Nothing at or below their completeHlcTime is sent, so no purge is undone.
+         */
+        Pull createRangePull(List<ReplicaLink> links, Purpose purpose, long closedTimestamp) {
             List<Integer> tableIds = context.getTableIds(links.getFirst().replica.keyspace.keyspaceId);
-            return new Pull(this, links, seal, createRecentScope(links, purpose, tableIds, null));
+            return new Pull(this, links, closedTimestamp, createRecentScope(links, purpose, tableIds, null));
         }
 
-        Pull createPartitionPull(Link link, PartitionKey key) {
-            List<Link> links = List.of(link);
+        Pull createPartitionPull(ReplicaLink link, PartitionKey key) {
+            List<ReplicaLink> links = List.of(link);
             return new Pull(this, links, 0, createRecentScope(links, Purpose.READ_REPAIR, List.of(key.tableId()), key));
         }
 
-        /** Pulls whatever differs in one table, at any stamp. */
-        Pull createAuditPull(List<Link> links, int tableId, TransferScope.Garbage garbage) {
-            long[] minStamps = collect(links, _ -> Convergence.NO_WATERMARK);
-            var scope = new TransferScope(Purpose.AUDIT, List.of(tableId), getRanges(links), minStamps, null, garbage);
+        /** Pulls whatever differs in one table, at any HLC time. */
+        Pull createAuditPull(List<ReplicaLink> links, int tableId, TransferScope.Garbage garbage) {
+            long[] minHlcTimes = collect(links, _ -> Convergence.NO_WATERMARK);
+            var scope =
+                    new TransferScope(Purpose.AUDIT, List.of(tableId), getRanges(links), minHlcTimes, null, garbage);
             return new Pull(this, links, 0, scope);
         }
     }
@@ -57,18 +60,18 @@ public final class Pull {
     private final Factory factory;
     private final ConvergenceContext context;
     /** Ascending by range. */
-    private final List<Link> links;
+    private final List<ReplicaLink> links;
 
     private final PullRequest request;
-    private final Peer source;
+    private final PeerShard source;
     private final long incarnationChangeCount;
-    private final List<Link> thirdPartyLinks = new ArrayList<>();
+    private final List<ReplicaLink> thirdPartyLinks = new ArrayList<>();
     private long checkedChangeCount = -1;
     private boolean isImporting;
-    private long witnessedPosition = -1;
+    private long observedSourcePosition = -1;
     private @Nullable TransferReceiver receiver;
 
-    private Pull(Factory factory, List<Link> links, long seal, TransferScope scope) {
+    private Pull(Factory factory, List<ReplicaLink> links, long closedTimestamp, TransferScope scope) {
         this.factory = factory;
         context = factory.context();
         this.links = links;
@@ -79,12 +82,12 @@ public final class Pull {
         request = new PullRequest(
                 links.getFirst().replica.keyspace.keyspaceId,
                 context.getSchemaEpoch(),
-                seal,
+                closedTimestamp,
                 factory.table().getIncarnation(),
                 scope,
                 collect(links, link -> link.replica.getReplicaSet().version()),
-                collect(links, link -> link.getSyncedStamp()),
-                collect(links, link -> isAudit ? Link.NO_TOKEN : link.getPulledImportToken()),
+                collect(links, link -> link.getSyncedHlcTime()),
+                collect(links, link -> isAudit ? ReplicaLink.NO_TOKEN : link.getPulledImportToken()),
                 collect(links, link -> advancesLinks ? link.replica.getMaxSourceWatermark() : Long.MAX_VALUE),
                 advancesLinks ? computeMinShippedBytes(scope) : TransferSource.NO_SHIPPING,
                 /* acceptsEmptyPages= */ true);
@@ -150,7 +153,7 @@ public final class Pull {
     }
 
     private CompletableFuture<Void> receiveRows(PullResponse response) {
-        TransferScope scope = request.scope().withMinStamps(response.minStamps());
+        TransferScope scope = request.scope().withMinHlcTimes(response.minHlcTimes());
         ImportGuard guard = position -> checkImport(response.position().withPosition(position));
         RowBatch rows = response.rows();
         if (rows != null) {
@@ -164,7 +167,7 @@ public final class Pull {
 
     private void checkLinks() {
         if (checkedChangeCount != factory.table().getChangeCount()
-                && !links.stream().allMatch(Link::isCurrent)) {
+                && !links.stream().allMatch(ReplicaLink::isCurrent)) {
             throw new TransferException("a range moved or began a rebuild during the transfer");
         }
         checkedChangeCount = factory.table().getChangeCount();
@@ -178,18 +181,18 @@ public final class Pull {
      * Rounds take a row to the other replicas only from one that admitted it. A source that loses an imported row must
      * therefore notice that and recover the row from here, or else the row must be refused.
      */
-    private void checkImport(Witness sourcePosition) {
+    private void checkImport(ObservedLogPosition sourcePosition) {
         checkLinks();
         if (hasIncarnationChanged()) {
             throw new TransferException("the source restarted or began a rebuild during the transfer");
         }
-        if (sourcePosition.position() > witnessedPosition) {
-            if (!source.advanceWitness(sourcePosition)) {
+        if (sourcePosition.position() > observedSourcePosition) {
+            if (!source.advanceObservedPosition(sourcePosition)) {
                 throw new TransferException("no round has witnessed the start of the source yet");
             }
-            witnessedPosition = sourcePosition.position();
+            observedSourcePosition = sourcePosition.position();
             // The rows follow in the log, so they fail if this does.
-            var _ = factory.store().saveWitnesses(factory.table());
+            var _ = factory.store().saveObservedPositions(factory.table());
         }
         if (!isImporting) {
             beginImport();
@@ -199,9 +202,9 @@ public final class Pull {
     private void beginImport() {
         isImporting = true;
         source.imports.recordStart();
-        for (Link link : links) {
+        for (ReplicaLink link : links) {
             link.replica.imports.recordStart();
-            for (Link other : link.replica.getLinks()) {
+            for (ReplicaLink other : link.replica.getLinks()) {
                 if (!other.equals(link)) {
                     other.recordThirdPartyImportStart();
                     thirdPartyLinks.add(other);
@@ -214,11 +217,11 @@ public final class Pull {
         if (isImporting) {
             source.imports.recordEnd(hasIncarnationChanged());
         }
-        for (Link link : thirdPartyLinks) {
+        for (ReplicaLink link : thirdPartyLinks) {
             link.recordThirdPartyImportEnd(context.getRandom().nextLong());
         }
         for (int index = 0; index < pins.length; index++) {
-            Link link = links.get(index);
+            ReplicaLink link = links.get(index);
             link.replica.unpinWatermark(pins[index]);
             if (isImporting) {
                 link.replica.imports.recordEnd(!link.isCurrent());
@@ -227,16 +230,16 @@ public final class Pull {
     }
 
     private static TransferScope createRecentScope(
-            List<Link> links, Purpose purpose, List<Integer> tableIds, @Nullable PartitionKey partition) {
-        long[] minStamps = collect(links, link -> link.replica.getCompleteStamp());
-        return new TransferScope(purpose, tableIds, getRanges(links), minStamps, partition, null);
+            List<ReplicaLink> links, Purpose purpose, List<Integer> tableIds, @Nullable PartitionKey partition) {
+        long[] minHlcTimes = collect(links, link -> link.replica.getCompleteHlcTime());
+        return new TransferScope(purpose, tableIds, getRanges(links), minHlcTimes, partition, null);
     }
 
-    private static int[] getRanges(List<Link> links) {
+    private static int[] getRanges(List<ReplicaLink> links) {
         return links.stream().mapToInt(link -> link.replica.range).toArray();
     }
 
-    static long[] collect(List<Link> links, ToLongFunction<Link> getter) {
+    static long[] collect(List<ReplicaLink> links, ToLongFunction<ReplicaLink> getter) {
         var values = new long[links.size()];
         Arrays.setAll(values, index -> getter.applyAsLong(links.get(index)));
         return values;

@@ -1,12 +1,13 @@
 package dev.tutti.replication.convergence.pull;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.purge.PurgeRules;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaTable;
-import dev.tutti.replication.convergence.state.Witness;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
@@ -17,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class PullProtocol {
     /**
      * @param incarnation the receiver's; see {@link ReplicaTable#getIncarnation}
-     * @param scope its minStamps are those up to which the receiver is complete
-     * @param syncedStamps the pair watermarks, which the source uses instead if importTokens are still its own
+     * @param scope its minHlcTimes are those up to which the receiver is complete
+     * @param syncedHlcTimes the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
      * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
      * @param acceptsEmptyPages see {@link dev.tutti.replication.transfer.TransferSource#open}
@@ -26,11 +27,11 @@ final class PullProtocol {
     record PullRequest(
             int keyspaceId,
             long schemaEpoch,
-            long seal,
+            @JsonProperty("seal") long closedTimestamp,
             long incarnation,
             TransferScope scope,
             long[] versions,
-            long[] syncedStamps,
+            @JsonProperty("syncedStamps") long[] syncedHlcTimes,
             long[] importTokens,
             long[] maxWatermarks,
             long minShippedBytes,
@@ -39,21 +40,21 @@ final class PullProtocol {
     /**
      * The source's state at the moment of its scan. Exactly one of session and rows is set.
      *
-     * @param stamp the source had sealed this stamp, and totals count its writes up to it
+     * @param hlcTime the source had closed this HLC time, and totals count its writes up to it
      * @param position the source's durable position after it read rows
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
      * @param ageNanos the time since the source started or began to rebuild the first range
      * @param rows the whole answer, for a small partition
      */
     record PullResponse(
-            long stamp,
-            long[] minStamps,
+            @JsonProperty("stamp") long hlcTime,
+            @JsonProperty("minStamps") long[] minHlcTimes,
             int[] flags,
             long[] totals,
-            long[] completeStamps,
+            @JsonProperty("completeStamps") long[] completeHlcTimes,
             long[] importTokens,
             List<PurgeRules.TimestampFloor> timestampFloors,
-            Witness position,
+            ObservedLogPosition position,
             long restartToken,
             long ageNanos,
             @Nullable OpenedSession session,

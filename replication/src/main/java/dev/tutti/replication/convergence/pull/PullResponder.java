@@ -13,9 +13,9 @@ import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.round.ResponderContext;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.transfer.Purpose;
@@ -58,7 +58,7 @@ public final class PullResponder {
     }
 
     private CompletableFuture<PullResponse> open(Endpoint sender, PullRequest request) {
-        Peer peer = shard.recordRequest(sender, request.incarnation());
+        PeerShard peer = shard.recordRequest(sender, request.incarnation());
         // Their rows may be ones that the sender has lost, and would become visible after the scan.
         if (peer != null && peer.imports.hasStale()) {
             return CompletableFuture.failedFuture(
@@ -67,7 +67,7 @@ public final class PullResponder {
         if (request.scope().partition() != null) {
             return CompletableFuture.completedFuture(request).thenCompose(_ -> new Offer(sender, request).open());
         }
-        // A fill must see every write that this replica admitted before it adopted the version.
+        // A bootstrap must see every write that this replica admitted before it applied the version.
         return context.callInBackground("pull check", () -> {
                     var _ = findLinks(sender, request);
                     return context.storage().awaitDurable();
@@ -76,16 +76,17 @@ public final class PullResponder {
     }
 
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
-    private List<Link> findLinks(Endpoint sender, PullRequest request) {
+    private List<ReplicaLink> findLinks(Endpoint sender, PullRequest request) {
         TransferScope scope = request.scope();
         if (coversKeyspace(scope)
                 && request.schemaEpoch() < context.getSchemaEpoch()
                 && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {
             throw new TransferException("schemaEpoch=" + request.schemaEpoch() + " lacks a table of the source");
         }
-        var links = new ArrayList<Link>();
+        var links = new ArrayList<ReplicaLink>();
         for (int index = 0; index < scope.ranges().length; index++) {
-            Link link = table.getLink(RangeReplica.createId(request.keyspaceId(), scope.ranges()[index]), sender);
+            ReplicaLink link =
+                    table.getLink(RangeReplica.createId(request.keyspaceId(), scope.ranges()[index]), sender);
             if (link == null
                     || link.replica.getReplicaSet().version() != request.versions()[index]
                     || !SourceFlags.has(link.replica.getSourceFlags(), SourceFlags.PULLABLE)) {
@@ -108,7 +109,7 @@ public final class PullResponder {
     /** The state of the requested ranges, captured in the task that begins to read them. */
     private final class Offer {
         private final PullRequest request;
-        private final List<Link> links;
+        private final List<ReplicaLink> links;
         private final TransferScope scope;
         private final PullResponse state;
         private long validChangeCount = -1;
@@ -117,19 +118,19 @@ public final class PullResponder {
             this.request = request;
             links = findLinks(sender, request);
             scope = request.scope()
-                    .withMinStamps(IntStream.range(0, links.size())
-                            .mapToLong(this::chooseMinStamp)
+                    .withMinHlcTimes(IntStream.range(0, links.size())
+                            .mapToLong(this::chooseMinHlcTime)
                             .toArray());
-            long stamp = shard.sealer().chooseCommonStamp(request.seal());
+            long hlcTime = shard.closedTimestampPublisher().chooseCommonHlcTime(request.closedTimestamp());
             state = new PullResponse(
-                    stamp,
-                    scope.minStamps(),
+                    hlcTime,
+                    scope.minHlcTimes(),
                     links.stream()
                             .mapToInt(link -> shard.getSourceFlags(link.replica))
                             .toArray(),
-                    Pull.collect(links, link -> link.replica.total.getValue(stamp)),
-                    Pull.collect(links, link -> link.replica.getCompleteStamp()),
-                    Pull.collect(links, Link::getImportToken),
+                    Pull.collect(links, link -> link.replica.total.getValue(hlcTime)),
+                    Pull.collect(links, link -> link.replica.getCompleteHlcTime()),
+                    Pull.collect(links, ReplicaLink::getImportToken),
                     coversKeyspace(scope) ? shard.purgeRules().getTimestampFloors() : List.of(),
                     shard.rollbacks().getDurablePosition(),
                     table.getRestarts().getToken(),
@@ -144,18 +145,18 @@ public final class PullResponder {
         }
 
         /** An import from a third replica can add atoms below the pair watermark, which then bounds nothing. */
-        private long chooseMinStamp(int index) {
-            long completeStamp = request.scope().minStamps()[index];
+        private long chooseMinHlcTime(int index) {
+            long completeHlcTime = request.scope().minHlcTimes()[index];
             long token = request.importTokens()[index];
-            return token != Link.NO_TOKEN && token == links.get(index).getImportToken()
-                    ? Math.max(completeStamp, request.syncedStamps()[index])
-                    : completeStamp;
+            return token != ReplicaLink.NO_TOKEN && token == links.get(index).getImportToken()
+                    ? Math.max(completeHlcTime, request.syncedHlcTimes()[index])
+                    : completeHlcTime;
         }
 
         private boolean isValid() {
             if (validChangeCount != table.getChangeCount()) {
                 for (int index = 0; index < links.size(); index++) {
-                    Link link = links.get(index);
+                    ReplicaLink link = links.get(index);
                     if (!link.isCurrent() || link.replica.getDurableWatermark() > request.maxWatermarks()[index]) {
                         return false;
                     }
@@ -204,22 +205,22 @@ public final class PullResponder {
         }
 
         private RowBatch selectRecentRows(PartitionKey key, byte[] rows) {
-            long minStamp = scope.minStamps()[0];
+            long minHlcTime = scope.minHlcTimes()[0];
             var recentRows = new RowListWriter();
             int rowCount = 0;
             for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
-                rowCount += recentRows.copyRow(row, atom -> atom.stamp() > minStamp) ? 1 : 0;
+                rowCount += recentRows.copyRow(row, atom -> atom.hlcTime() > minHlcTime) ? 1 : 0;
             }
             return RowBatch.of(new Mutation(key, recentRows.output().toByteArray()), rowCount);
         }
 
         private PullResponse respond(@Nullable OpenedSession session, @Nullable RowBatch rows) {
             return new PullResponse(
-                    state.stamp(),
-                    state.minStamps(),
+                    state.hlcTime(),
+                    state.minHlcTimes(),
                     state.flags(),
                     state.totals(),
-                    state.completeStamps(),
+                    state.completeHlcTimes(),
                     state.importTokens(),
                     state.timestampFloors(),
                     shard.rollbacks().getDurablePosition(),

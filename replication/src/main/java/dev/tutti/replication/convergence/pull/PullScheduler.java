@@ -3,12 +3,12 @@ package dev.tutti.replication.convergence.pull;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.ReadinessRules;
-import dev.tutti.replication.convergence.round.Sealer;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
@@ -86,10 +86,10 @@ public final class PullScheduler {
     private final ConvergenceContext context;
 
     private final Pull.Factory pullFactory;
-    private final Sealer sealer;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
     private final PurgeRules purgeRules;
     private final ReplicaTable table;
-    private final TransferProgress fillProgress = new TransferProgress();
+    private final TransferProgress bootstrapProgress = new TransferProgress();
     private final TransferProgress catchUpProgress = new TransferProgress();
     private final Runnable progressListener;
     private final Map<LaneKind, Lane> lanes = new EnumMap<>(LaneKind.class);
@@ -98,13 +98,13 @@ public final class PullScheduler {
     public PullScheduler(
             ConvergenceContext context,
             Pull.Factory pullFactory,
-            Sealer sealer,
+            ClosedTimestampPublisher closedTimestampPublisher,
             PurgeRules purgeRules,
             Runnable progressListener) {
         this.context = context;
 
         this.pullFactory = pullFactory;
-        this.sealer = sealer;
+        this.closedTimestampPublisher = closedTimestampPublisher;
         this.purgeRules = purgeRules;
         table = pullFactory.table();
         this.progressListener = progressListener;
@@ -119,9 +119,9 @@ public final class PullScheduler {
         return pulledRangeCount;
     }
 
-    /** Returns the progress of fills and rebuilds. */
-    public TransferProgress getFillProgress() {
-        return fillProgress;
+    /** Returns the progress of bootstraps and rebuilds. */
+    public TransferProgress getBootstrapProgress() {
+        return bootstrapProgress;
     }
 
     /** Returns the progress of pulling what was missed during an absence. */
@@ -134,7 +134,7 @@ public final class PullScheduler {
      * forgotten, so offer it again whenever it changes and at every tick.
      */
     public void offerReplica(RangeReplica replica, long nowNanos) {
-        for (Link link : replica.getLinks()) {
+        for (ReplicaLink link : replica.getLinks()) {
             LaneKind kind = replica.isBusy() || !link.needsPull() ? null : getLaneKind(link, nowNanos);
             if (kind != null) {
                 Objects.requireNonNull(lanes.get(kind))
@@ -154,7 +154,7 @@ public final class PullScheduler {
         for (var entry : lanes.entrySet()) {
             Lane lane = entry.getValue();
             if (lane.runningPullCount < entry.getKey().maxPullCount && !lane.candidatesByKeyspaceId.isEmpty()) {
-                List<Link> batch = collectBatch(entry.getKey(), lane, includesReady);
+                List<ReplicaLink> batch = collectBatch(entry.getKey(), lane, includesReady);
                 if (!batch.isEmpty()) {
                     startPull(entry.getKey(), lane, batch);
                 }
@@ -165,13 +165,13 @@ public final class PullScheduler {
     }
 
     /** Takes ascending candidates of one keyspace that one peer can serve, from the lane's cursor on. */
-    private List<Link> collectBatch(LaneKind kind, Lane lane, boolean includesReady) {
+    private List<ReplicaLink> collectBatch(LaneKind kind, Lane lane, boolean includesReady) {
         var entry = Objects.requireNonNullElseGet(
                 lane.candidatesByKeyspaceId.ceilingEntry(lane.nextKeyspaceId), lane.candidatesByKeyspaceId::firstEntry);
         KeyspaceReplicas keyspace = table.getKeyspace(entry.getKey());
         BitSet candidates = entry.getValue();
         long nowNanos = context.getNowNanos();
-        var batch = new ArrayList<Link>();
+        var batch = new ArrayList<ReplicaLink>();
         int range = candidates.nextSetBit(entry.getKey() == lane.nextKeyspaceId ? lane.nextRange : 0);
         int visitedCount = 0;
         for (;
@@ -186,7 +186,7 @@ public final class PullScheduler {
                 candidates.clear(range);
                 continue;
             }
-            Link link = chooseLink(replica, kind, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
+            ReplicaLink link = chooseLink(replica, kind, batch.isEmpty() ? null : batch.getFirst().peer, nowNanos);
             if (link != null || batch.isEmpty()) {
                 candidates.clear(range);
             }
@@ -203,9 +203,10 @@ public final class PullScheduler {
     }
 
     /** Prefers the peer that is serving the fewest pulls, then the link that is furthest behind. */
-    private @Nullable Link chooseLink(RangeReplica replica, LaneKind kind, @Nullable Peer requiredPeer, long nowNanos) {
-        Link chosen = null;
-        for (Link link : replica.getLinks()) {
+    private @Nullable ReplicaLink chooseLink(
+            RangeReplica replica, LaneKind kind, @Nullable PeerShard requiredPeer, long nowNanos) {
+        ReplicaLink chosen = null;
+        for (ReplicaLink link : replica.getLinks()) {
             if (link.needsPull()
                     && (requiredPeer == null || link.peer.equals(requiredPeer))
                     && getLaneKind(link, nowNanos) == kind
@@ -216,14 +217,14 @@ public final class PullScheduler {
         return chosen;
     }
 
-    private static boolean isPreferred(Link link, Link other) {
+    private static boolean isPreferred(ReplicaLink link, ReplicaLink other) {
         return link.peer.getRunningPullCount() != other.peer.getRunningPullCount()
                 ? link.peer.getRunningPullCount() < other.peer.getRunningPullCount()
-                : link.getSyncedStamp() < other.getSyncedStamp();
+                : link.getSyncedHlcTime() < other.getSyncedHlcTime();
     }
 
     /** Returns null if the link cannot be pulled now. */
-    private @Nullable LaneKind getLaneKind(Link link, long nowNanos) {
+    private @Nullable LaneKind getLaneKind(ReplicaLink link, long nowNanos) {
         RangeReplica replica = link.replica;
         if (replica.isDiscarding() || !link.peer.canPullAt(nowNanos) || !link.isReportedAs(SourceFlags.PULLABLE)) {
             return null;
@@ -231,10 +232,11 @@ public final class PullScheduler {
         if (replica.getStep() == Step.SNAPSHOT) {
             return link.isReportedAs(SourceFlags.WHOLE) ? LaneKind.SNAPSHOT : null;
         }
-        if (link.getProgressStamp() >= sealer.getLagStamp()) {
+        if (link.getProgressHlcTime() >= closedTimestampPublisher.getLagHlcTime()) {
             return LaneKind.RECENT;
         }
-        return replica.lagsBehindAllPeers(sealer.getLagStamp()) && isAwaitingPeerPulls(replica, nowNanos)
+        return replica.lagsBehindAllPeers(closedTimestampPublisher.getLagHlcTime())
+                        && isAwaitingPeerPulls(replica, nowNanos)
                 ? null
                 : LaneKind.BACKLOG;
     }
@@ -245,7 +247,7 @@ public final class PullScheduler {
      * as long as they make progress.
      */
     private boolean isAwaitingPeerPulls(RangeReplica replica, long nowNanos) {
-        for (Link link : replica.getLinks()) {
+        for (ReplicaLink link : replica.getLinks()) {
             long waitedNanos = nowNanos - link.peer.getCatchUpProgressNanos();
             if (!link.hasPeerCaughtUp() && waitedNanos < context.settings().getPeerPullTimeoutNanos()) {
                 return true;
@@ -254,9 +256,10 @@ public final class PullScheduler {
         return false;
     }
 
-    private void startPull(LaneKind kind, Lane lane, List<Link> links) {
-        Peer peer = links.getFirst().peer;
-        var pull = pullFactory.createRangePull(links, choosePurpose(kind, links), sealer.getDurableSeal());
+    private void startPull(LaneKind kind, Lane lane, List<ReplicaLink> links) {
+        PeerShard peer = links.getFirst().peer;
+        var pull = pullFactory.createRangePull(
+                links, choosePurpose(kind, links), closedTimestampPublisher.getDurableClosedTimestamp());
         long generation = table.getRestarts().getGeneration();
         var localTotals = new Long[links.size()];
         long startNanos = context.getNowNanos();
@@ -267,7 +270,7 @@ public final class PullScheduler {
                 .handle((response, failure) -> {
                     lane.runningPullCount--;
                     peer.recordPullEnd();
-                    for (Link link : links) {
+                    for (ReplicaLink link : links) {
                         link.replica.setBusy(false);
                         table.getChangedReplicas().add(link.replica);
                     }
@@ -279,7 +282,7 @@ public final class PullScheduler {
                                 links.size(),
                                 links.getFirst().replica.range,
                                 peer.endpoint,
-                                response.stamp(),
+                                response.hlcTime(),
                                 pull.getReceivedRowCount(),
                                 pull.getSourceRowCount(),
                                 pull.getShippedBytes());
@@ -291,7 +294,7 @@ public final class PullScheduler {
                             delayPullsIfDiskIsFull(peer, context.getNowNanos() - startNanos);
                         }
                     }
-                    (kind == LaneKind.SNAPSHOT ? fillProgress : catchUpProgress)
+                    (kind == LaneKind.SNAPSHOT ? bootstrapProgress : catchUpProgress)
                             .addReceivedBytes(links.getFirst().replica.keyspace, pull.getReceivedBytes());
                     progressListener.run();
                     return failure == null;
@@ -299,39 +302,44 @@ public final class PullScheduler {
         context.loop().requireSuccess(completion);
     }
 
-    private Purpose choosePurpose(LaneKind kind, List<Link> links) {
+    private Purpose choosePurpose(LaneKind kind, List<ReplicaLink> links) {
         if (links.stream().anyMatch(link -> ReadinessRules.isNeededForQuorum(link.replica))) {
             return Purpose.RECOVERY;
         }
         if (kind == LaneKind.SNAPSHOT) {
-            return Purpose.FILL;
+            return Purpose.BOOTSTRAP;
         }
-        return links.getFirst().replica.lagsBehindAllPeers(sealer.getLagStamp()) ? Purpose.CATCH_UP : Purpose.REPAIR;
+        return links.getFirst().replica.lagsBehindAllPeers(closedTimestampPublisher.getLagHlcTime())
+                ? Purpose.CATCH_UP
+                : Purpose.REPAIR;
     }
 
-    /** Also captures the local totals at the source's stamp, which a long transfer would outlast. */
-    private void checkSource(LaneKind kind, List<Link> links, PullResponse response, @Nullable Long[] localTotals) {
+    /** Also captures the local totals at the source's HLC time, which a long transfer would outlast. */
+    private void checkSource(
+            LaneKind kind, List<ReplicaLink> links, PullResponse response, @Nullable Long[] localTotals) {
         for (int index = 0; index < links.size(); index++) {
             RangeReplica replica = links.get(index).replica;
             if (kind == LaneKind.SNAPSHOT && !SourceFlags.has(response.flags()[index], SourceFlags.WHOLE)) {
                 throw new TransferException("the source of the snapshot of range=" + replica.range + " is not whole");
             }
-            if (replica.total.canCompareFrom(response.stamp())) {
-                localTotals[index] = replica.total.getValue(response.stamp());
+            if (replica.total.canCompareFrom(response.hlcTime())) {
+                localTotals[index] = replica.total.getValue(response.hlcTime());
             }
         }
-        // Any other pull fills a copy whose own floors already cover every purge that its seal has permitted.
+        // Any other pull populates a copy whose own floors already cover every purge that its closed timestamp has
+        // permitted.
         if (kind == LaneKind.SNAPSHOT) {
-            purgeRules.adoptTimestampFloors(response.timestampFloors());
+            purgeRules.applyTimestampFloors(response.timestampFloors());
         }
     }
 
-    private void recordPull(List<Link> links, long generation, PullResponse response, @Nullable Long[] localTotals) {
+    private void recordPull(
+            List<ReplicaLink> links, long generation, PullResponse response, @Nullable Long[] localTotals) {
         links.getFirst().peer.recordRestartToken(response.restartToken());
         pulledRangeCount += links.size();
         for (int index = 0; index < links.size(); index++) {
-            Link link = links.get(index);
-            link.recordSync(response.stamp(), response.flags()[index], generation);
+            ReplicaLink link = links.get(index);
+            link.recordSync(response.hlcTime(), response.flags()[index], generation);
             link.setPulledImportToken(response.importTokens()[index]);
             Long localTotal = localTotals[index];
             if (localTotal == null) {
@@ -340,11 +348,11 @@ public final class PullScheduler {
             } else {
                 link.setTotalOffset(response.totals()[index] - localTotal);
             }
-            link.replica.finishPull(response.completeStamps()[index]);
+            link.replica.finishPull(response.completeHlcTimes()[index]);
         }
     }
 
-    private void recordFailure(Lane lane, Peer peer, Throwable failure) {
+    private void recordFailure(Lane lane, PeerShard peer, Throwable failure) {
         peer.recordFailure(failure);
         LOGGER.debug("pull from {} failed: {}", peer.endpoint, peer.getLastFailure());
         peer.requestRound();
@@ -353,11 +361,11 @@ public final class PullScheduler {
         delayPulls(peer);
     }
 
-    private void delayPulls(Peer peer) {
+    private void delayPulls(PeerShard peer) {
         peer.delayPullsUntil(context.getNowNanos() + context.settings().getTickNanos());
     }
 
-    private void delayPullsIfDiskIsFull(Peer peer, long attemptNanos) {
+    private void delayPullsIfDiskIsFull(PeerShard peer, long attemptNanos) {
         if (context.storage().isDiskFull()) {
             long tickNanos = context.settings().getTickNanos();
             peer.delayPullsUntil(context.getNowNanos()

@@ -19,9 +19,10 @@ import org.agrona.collections.Long2LongHashMap;
  *
  * <ul>
  *   <li>After a period is lowered, writes that the longer one admitted may still be spreading. Purging pauses until
- *       the watermark has passed the moment at which each replica adopted the change: its <i>fence</i>.
- *   <li>After a period is raised, a replica that does not know yet still purges by the shorter one, up to the seal
- *       that this shard had when it adopted the change. This shard keeps refusing those timestamps: its <i>floor</i>.
+ *       the watermark has passed the moment at which each replica applied the change: its <i>fence</i>.
+ *   <li>After a period is raised, a replica that does not know yet still purges by the shorter one, up to the closed
+ *   timestamp
+ *       that this shard had when it applied the change. This shard keeps refusing those timestamps: its <i>floor</i>.
  * </ul>
  */
 public final class PurgeRules {
@@ -30,8 +31,8 @@ public final class PurgeRules {
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final Long2LongHashMap floorsByTableId = new Long2LongHashMap(Long.MIN_VALUE);
-    private ClusterMetadata adoptedMetadata;
-    private long lastSeal = RetentionPolicy.NONE;
+    private ClusterMetadata appliedMetadata;
+    private long lastClosedTimestamp = RetentionPolicy.NONE;
     /** When a grace period was last lowered, or else when the shard started, since one may have been before. */
     private long fenceNanos;
 
@@ -39,13 +40,13 @@ public final class PurgeRules {
         this.context = context;
         this.table = table;
 
-        adoptedMetadata = context.getMetadata();
+        appliedMetadata = context.getMetadata();
         fenceNanos = context.getNowNanos();
     }
 
     public void onMetadataChanged() {
         ClusterMetadata metadata = context.getMetadata();
-        for (TableMetadata previous : adoptedMetadata.getTables()) {
+        for (TableMetadata previous : appliedMetadata.getTables()) {
             TableMetadata current = metadata.getTable(previous.id());
             if (current == null) {
                 floorsByTableId.remove(previous.id());
@@ -54,12 +55,12 @@ public final class PurgeRules {
                 fenceNanos = context.getNowNanos();
             }
         }
-        adoptedMetadata = metadata;
+        appliedMetadata = metadata;
     }
 
-    /** Returns the highest stamp of a write that this shard may have admitted under a longer grace period. */
-    public long getFenceStamp() {
-        return context.sealClock().getStampBound(fenceNanos);
+    /** Returns the highest HLC time of a write that this shard may have admitted under a longer grace period. */
+    public long getFenceHlcTime() {
+        return context.closedTimestampClock().getHlcTimeBound(fenceNanos);
     }
 
     public long getTimestampFloor(int tableId) {
@@ -67,21 +68,21 @@ public final class PurgeRules {
     }
 
     public List<TimestampFloor> getTimestampFloors() {
-        return adoptedMetadata.getTables().stream()
+        return appliedMetadata.getTables().stream()
                 .map(definition -> new TimestampFloor(definition.id(), getTimestampFloor(definition.id())))
                 .toList();
     }
 
-    /** Adopts stored floors, or those of the source of a snapshot, whose purges the new copy inherits. */
-    public void adoptTimestampFloors(List<TimestampFloor> floors) {
+    /** Applies stored floors, or those of the source of a snapshot, whose purges the new copy inherits. */
+    public void applyTimestampFloors(List<TimestampFloor> floors) {
         floors.forEach(floor -> raiseTimestampFloor(floor.tableId(), floor.timestamp()));
     }
 
-    /** Raises the floors to what may be purged at seal. */
-    public void raiseTimestampFloors(long seal) {
-        lastSeal = seal;
-        for (TableMetadata definition : adoptedMetadata.getTables()) {
-            raiseTimestampFloor(definition.id(), definition.gracePolicy().getPurgeHorizonMicros(seal));
+    /** Raises the floors to what may be purged at closed timestamp. */
+    public void raiseTimestampFloors(long closedTimestamp) {
+        lastClosedTimestamp = closedTimestamp;
+        for (TableMetadata definition : appliedMetadata.getTables()) {
+            raiseTimestampFloor(definition.id(), definition.gracePolicy().getPurgeHorizonMicros(closedTimestamp));
         }
     }
 
@@ -92,16 +93,16 @@ public final class PurgeRules {
     }
 
     public RetentionPolicy createRetentionPolicy() {
-        long fenceStamp = getFenceStamp();
-        // This is lower only if the clock is unconfirmed, or stamps have followed clocks that were corrected later.
-        long wallMicros = context.sealClock().getMinWallMicros();
+        long fenceHlcTime = getFenceHlcTime();
+        // This is lower only if the clock is unconfirmed, or HLC times have followed clocks that were corrected later.
+        long wallMicros = context.closedTimestampClock().getMinWallMicros();
         Map<Integer, KeyspaceWatermarks> watermarksByKeyspaceId = new HashMap<>();
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
-            var watermarks = new KeyspaceWatermarks(createStamps(), createStamps());
-            keyspace.visitWholeRanges((range, durableWatermark, pinnedWatermark, purgeFenceStamp) -> {
+            var watermarks = new KeyspaceWatermarks(createHlcTimes(), createHlcTimes());
+            keyspace.visitWholeRanges((range, durableWatermark, pinnedWatermark, purgeFenceHlcTime) -> {
                 watermarks.repaired()[range] = durableWatermark;
                 // A running transfer may deliver any atom above the watermark at which it began.
-                if (pinnedWatermark >= Math.max(fenceStamp, purgeFenceStamp)) {
+                if (pinnedWatermark >= Math.max(fenceHlcTime, purgeFenceHlcTime)) {
                     watermarks.purgeable()[range] = Math.min(pinnedWatermark, wallMicros);
                 }
             });
@@ -109,13 +110,17 @@ public final class PurgeRules {
         }
         boolean hasIncompleteRanges =
                 table.getReplicas().stream().anyMatch(replica -> replica.getPhase() != Phase.WHOLE);
-        return new Policy(adoptedMetadata, watermarksByKeyspaceId, Math.min(lastSeal, wallMicros), hasIncompleteRanges);
+        return new Policy(
+                appliedMetadata,
+                watermarksByKeyspaceId,
+                Math.min(lastClosedTimestamp, wallMicros),
+                hasIncompleteRanges);
     }
 
-    private long[] createStamps() {
-        var stamps = new long[context.transfer().rangeCount()];
-        Arrays.fill(stamps, RetentionPolicy.NONE);
-        return stamps;
+    private long[] createHlcTimes() {
+        var hlcTimes = new long[context.transfer().rangeCount()];
+        Arrays.fill(hlcTimes, RetentionPolicy.NONE);
+        return hlcTimes;
     }
 
     /** Both arrays are indexed by range. */

@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence.recovery;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  * @param uptimeMillis for how long it had run by then
  * @param isMarked whether the marker proved that the start ended at position
  * @param isCopied whether the next start found a copy of the directory, which only pulls from all peers can confirm
- * @param voucherDiskIds the peers that had a position from shortly before the end, and no later one
+ * @param attesterDiskIds the peers that had a position from shortly before the end, and no later one
  */
 record Boot(
         long bootNumber,
@@ -20,19 +21,19 @@ record Boot(
         long uptimeMillis,
         boolean isMarked,
         boolean isCopied,
-        List<Long> voucherDiskIds) {
+        @JsonProperty("voucherDiskIds") List<Long> attesterDiskIds) {
 
     /** Data directory version 1 has no evidence. */
     Boot {
-        voucherDiskIds = Objects.requireNonNullElse(voucherDiskIds, List.of());
+        attesterDiskIds = Objects.requireNonNullElse(attesterDiskIds, List.of());
     }
 
     static Boot begin(long bootNumber, long bootId) {
         return new Boot(bootNumber, bootId, Long.MAX_VALUE, 0, false, false, List.of());
     }
 
-    Boot addVoucher(long diskId) {
-        List<Long> diskIds = Stream.concat(voucherDiskIds.stream(), Stream.of(diskId))
+    Boot addAttester(long diskId) {
+        List<Long> diskIds = Stream.concat(attesterDiskIds.stream(), Stream.of(diskId))
                 .distinct()
                 .toList();
         return new Boot(bootNumber, bootId, position, uptimeMillis, isMarked, isCopied, diskIds);

@@ -2,7 +2,7 @@ package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.replication.convergence.Convergence;
-import dev.tutti.replication.convergence.round.Sealer;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -35,17 +35,17 @@ public final class Discarder {
     private static final int CLEANUP_INTERVAL_TICKS = 10;
 
     /** As long as the default request timeout, since an earlier refusal fails requests that could still succeed. */
-    private static final int FILL_START_TIMEOUT_TICKS = 4;
+    private static final int BOOTSTRAP_START_TIMEOUT_TICKS = 4;
 
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
-    private final Sealer sealer;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
     private final Runnable progressListener;
     private final SourceVerifier sourceVerifier;
     private final Set<RangeReplica> candidates = new LinkedHashSet<>();
 
-    /** The requests that wait for a replica in {@link ReplicaState#FILL_DISCARDING}, in their order. */
+    /** The requests that wait for a replica in {@link ReplicaState#BOOTSTRAP_DISCARDING}, in their order. */
     private final Map<RangeReplica, Queue<CompletableFuture<Void>>> waitersByReplica = new HashMap<>();
 
     private boolean hasUnloggedDiscardEnd;
@@ -56,12 +56,12 @@ public final class Discarder {
             ConvergenceContext context,
             ReplicaTable table,
             StateStore store,
-            Sealer sealer,
+            ClosedTimestampPublisher closedTimestampPublisher,
             Runnable progressListener) {
         this.context = context;
         this.table = table;
         this.store = store;
-        this.sealer = sealer;
+        this.closedTimestampPublisher = closedTimestampPublisher;
         this.progressListener = progressListener;
         sourceVerifier = new SourceVerifier(context, table, progressListener);
         nextCleanupNanos = context.getNowNanos();
@@ -180,16 +180,16 @@ public final class Discarder {
         }
     }
 
-    /** See {@link Convergence#waitUntilFillStarts}. */
-    public CompletableFuture<Void> waitUntilFillStarts(int keyspaceId, int range) {
+    /** See {@link Convergence#waitUntilBootstrapStarts}. */
+    public CompletableFuture<Void> waitUntilBootstrapStarts(int keyspaceId, int range) {
         RangeReplica replica = table.getReplica(keyspaceId, range);
-        if (replica == null || replica.getState() != ReplicaState.FILL_DISCARDING) {
+        if (replica == null || replica.getState() != ReplicaState.BOOTSTRAP_DISCARDING) {
             return CompletableFuture.completedFuture(null);
         }
         var waiter = new CompletableFuture<Void>();
         Queue<CompletableFuture<Void>> waiters = waitersByReplica.computeIfAbsent(replica, _ -> new ArrayDeque<>());
         waiters.add(waiter);
-        long timeoutNanos = FILL_START_TIMEOUT_TICKS * context.settings().getTickNanos();
+        long timeoutNanos = BOOTSTRAP_START_TIMEOUT_TICKS * context.settings().getTickNanos();
         var timeout = context.loop().schedule(timeoutNanos, () -> {
             waiter.complete(null);
             while (!waiters.isEmpty() && waiters.element().isDone()) {
@@ -213,28 +213,32 @@ public final class Discarder {
         }
     }
 
-    /** The seal must first cover a whole peer's, or an atom that no round looks for could still be admitted. */
+    /**
+     * The closed timestamp must first cover a whole peer's, or an atom that no round looks for could still be admitted.
+     */
     private boolean canDiscard(RangeReplica replica) {
         return replica.isDiscarding()
                 && replica.getDiscardBound() != RangeReplica.NO_DISCARD_BOUND
                 && !replica.isBusy()
                 && replica.imports.isEmpty()
-                && sealer.adoptPeerSeal(replica.getDiscardBound())
+                && closedTimestampPublisher.acceptPeerClosedTimestamp(replica.getDiscardBound())
                 && replica.getLinks().stream()
                         .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE)
                                 && link.peer.isReachable()
-                                && sealer.adoptPeerSeal(link.peer.getReportedSeal()));
+                                && closedTimestampPublisher.acceptPeerClosedTimestamp(
+                                        link.peer.getReportedClosedTimestamp()));
     }
 
     private void discardOldAtoms(KeyspaceReplicas keyspace, List<RangeReplica> offered) {
-        // A new member may discard up to any sealed stamp, since its fill must reach it; one flush then serves all.
+        // A new member may discard up to any closed timestamp, since its bootstrap must reach it; one flush then serves
+        // all.
         long maxNewMemberBound = offered.stream()
-                .filter(replica -> replica.getPhase() == Phase.FILLING)
+                .filter(replica -> replica.getPhase() == Phase.BOOTSTRAPPING)
                 .mapToLong(replica -> replica.getDiscardBound())
                 .max()
                 .orElse(RangeReplica.NO_DISCARD_BOUND);
         offered.stream()
-                .filter(replica -> replica.getPhase() == Phase.FILLING)
+                .filter(replica -> replica.getPhase() == Phase.BOOTSTRAPPING)
                 .forEach(replica -> replica.raiseDiscardBound(maxNewMemberBound));
         long bound = offered.getFirst().getDiscardBound();
         List<RangeReplica> replicas = offered.stream()
@@ -273,10 +277,10 @@ public final class Discarder {
         });
     }
 
-    private void runDiscard(KeyspaceReplicas keyspace, BitSet ranges, long maxStamp, Consumer<Boolean> listener) {
+    private void runDiscard(KeyspaceReplicas keyspace, BitSet ranges, long maxHlcTime, Consumer<Boolean> listener) {
         isRunning = true;
         var discard = context.storage()
-                .discard(context.getTableIds(keyspace.keyspaceId), ranges, maxStamp)
+                .discard(context.getTableIds(keyspace.keyspaceId), ranges, maxHlcTime)
                 .handle((_, failure) -> {
                     isRunning = false;
                     listener.accept(failure == null);

@@ -1,7 +1,7 @@
 package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.marker.DiskMarker;
-import dev.tutti.cluster.marker.MarkerVoter;
+import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.core.runtime.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /**
  * Shares the evidence about a node's disk among its shards: none serves before all have consulted the marker and their
- * witnesses, and a rollback that one finds rebuilds them all. Thread-safe; futures complete on any loop.
+ * observed log positions, and a rollback that one finds rebuilds them all. Thread-safe; futures complete on any loop.
  */
 public final class NodeDisk {
     enum MarkerVerdict {
@@ -39,8 +39,8 @@ public final class NodeDisk {
 
     private final DiskMarker marker;
     private final long fileIdentity;
-    private final MarkerChecks markerChecks;
-    private final MarkerVoter voter;
+    private final DiskMarkerChecks markerChecks;
+    private final DiskMarkerVoter voter;
     private final boolean trustsTimedProofs;
     private final List<RollbackDetector> shards = new CopyOnWriteArrayList<>();
     private final Barrier registrations;
@@ -57,8 +57,8 @@ public final class NodeDisk {
     public NodeDisk(
             DiskMarker marker,
             long fileIdentity,
-            MarkerChecks markerChecks,
-            MarkerVoter voter,
+            DiskMarkerChecks markerChecks,
+            DiskMarkerVoter voter,
             boolean trustsTimedProofs) {
         this.marker = marker;
         this.fileIdentity = fileIdentity;
@@ -87,7 +87,7 @@ public final class NodeDisk {
         return markerChecks.getShardCount();
     }
 
-    public MarkerChecks getMarkerChecks() {
+    public DiskMarkerChecks getMarkerChecks() {
         return markerChecks;
     }
 
@@ -115,7 +115,7 @@ public final class NodeDisk {
         return markerReset;
     }
 
-    /** Call this once each of the shard's witnesses has answered or timed out. */
+    /** Call this once each of the shard's observers has answered or timed out. */
     public CompletableFuture<Void> awaitFirstContacts() {
         firstContacts.arrive();
         return firstContacts.completion;

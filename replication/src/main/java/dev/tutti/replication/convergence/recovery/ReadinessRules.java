@@ -1,9 +1,9 @@
 package dev.tutti.replication.convergence.recovery;
 
-import dev.tutti.cluster.metadata.FillTask;
+import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.replication.convergence.ReadReadiness;
-import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import dev.tutti.replication.convergence.state.SourceFlags;
@@ -16,22 +16,22 @@ public final class ReadinessRules {
     /**
      * Returns whether the links confirm a replica that may have lost acknowledged writes.
      *
-     * @param requiredStamp the highest stamp of such a write. It may reach its other replicas late, so only a link that
-     *     is synced past it has all of them.
+     * @param requiredHlcTime the highest HLC time of such a write. It may reach its other replicas late, so only a link
+     *     that is synced past it has all of them.
      */
-    static boolean isConfirmedByAllPeers(RangeReplica replica, long requiredStamp) {
-        for (Link link : replica.getLinks()) {
-            if (link.getSyncedStamp() < requiredStamp && !link.peer.isDeclaredDead()) {
+    static boolean isConfirmedByAllPeers(RangeReplica replica, long requiredHlcTime) {
+        for (ReplicaLink link : replica.getLinks()) {
+            if (link.getSyncedHlcTime() < requiredHlcTime && !link.peer.isDeclaredDead()) {
                 return false;
             }
         }
         return replica.getStep() == Step.ROUNDS;
     }
 
-    static boolean isVoucherPulled(RangeReplica replica, long diskId, long requiredStamp) {
-        for (Link link : replica.getLinks()) {
+    static boolean isAttesterPulled(RangeReplica replica, long diskId, long requiredHlcTime) {
+        for (ReplicaLink link : replica.getLinks()) {
             if (link.peer.diskId == diskId) {
-                return link.getSyncedStamp() >= requiredStamp && link.wasSyncedAs(SourceFlags.WHOLE);
+                return link.getSyncedHlcTime() >= requiredHlcTime && link.wasSyncedAs(SourceFlags.WHOLE);
             }
         }
         return false;
@@ -41,47 +41,48 @@ public final class ReadinessRules {
      * Returns whether the replica has what every departing replica and enough of the current ones have. Links exist
      * per version, so each source was read after it had stopped admitting writes of an earlier one.
      */
-    static boolean isFilled(RangeReplica replica, FillTask task, long requiredStamp) {
+    static boolean isBootstrapped(RangeReplica replica, BootstrapTask task, long requiredHlcTime) {
         int coveredCount = (int) Arrays.stream(task.sources())
-                .filter(nodeId -> isCovered(replica, nodeId, requiredStamp))
+                .filter(nodeId -> isCovered(replica, nodeId, requiredHlcTime))
                 .count();
         boolean hasEnoughSources = coveredCount >= Math.min(task.requiredSourceCount(), task.sources().length)
-                && Arrays.stream(task.departingSources()).allMatch(nodeId -> isCovered(replica, nodeId, requiredStamp));
+                && Arrays.stream(task.departingSources())
+                        .allMatch(nodeId -> isCovered(replica, nodeId, requiredHlcTime));
         return replica.getStep() == Step.ROUNDS
-                && (hasEnoughSources || hasPulledAllReplicas(replica, task, requiredStamp));
+                && (hasEnoughSources || hasPulledAllReplicas(replica, task, requiredHlcTime));
     }
 
     /**
      * The same evidence would confirm a restarted source, or rebuild one that has lost data. One with a full disk cannot
      * collect it, and gets space only once its ranges have moved.
      */
-    private static boolean hasPulledAllReplicas(RangeReplica replica, FillTask task, long requiredStamp) {
+    private static boolean hasPulledAllReplicas(RangeReplica replica, BootstrapTask task, long requiredHlcTime) {
         int currentCount = replica.getReplicaSet().current().length;
         long lostCount = Arrays.stream(task.sources())
-                .filter(nodeId -> !isCovered(replica, nodeId, requiredStamp)
-                        && !wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.WHOLE | SourceFlags.INTACT))
+                .filter(nodeId -> !isCovered(replica, nodeId, requiredHlcTime)
+                        && !wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.WHOLE | SourceFlags.INTACT))
                 .count();
         return task.sources().length + (task.isRetained() ? 1 : 0) == currentCount
                 && lostCount <= Math.min(1, currentCount - 1)
                 && Arrays.stream(task.sources())
-                        .allMatch(nodeId -> wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.PULLABLE));
+                        .allMatch(nodeId -> wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.PULLABLE));
     }
 
-    /** Returns whether the replica answers reads, and has every write up to requiredStamp that a majority has. */
-    public static boolean hasPulledMajority(RangeReplica replica, int localNodeId, long requiredStamp) {
+    /** Returns whether the replica answers reads, and has every write up to requiredHlcTime that a majority has. */
+    public static boolean hasPulledMajority(RangeReplica replica, int localNodeId, long requiredHlcTime) {
         int[] current = replica.getReplicaSet().current();
         long coveredCount = Arrays.stream(current)
-                .filter(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredStamp))
+                .filter(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredHlcTime))
                 .count();
         // Exactly half of the replicas intersect every majority too. The others are awaited only while they can answer.
         boolean isSufficient = coveredCount > current.length / 2
                 || (coveredCount >= replica.getReplicaSet().getIntersectionCount()
                         && replica.getLinks().stream()
                                 .filter(link -> link.peer.isReachable() && link.isReportedAs(SourceFlags.READABLE))
-                                .allMatch(link -> isCovered(replica, link.peer.nodeId, requiredStamp)));
+                                .allMatch(link -> isCovered(replica, link.peer.nodeId, requiredHlcTime)));
         return replica.getPhase() == Phase.WHOLE
                 && replica.getReadReadiness() != ReadReadiness.NOT_READY
-                && (isSufficient || replica.getCompleteStamp() >= requiredStamp);
+                && (isSufficient || replica.getCompleteHlcTime() >= requiredHlcTime);
     }
 
     /** Returns whether QUORUM reads fail until the replica is ready, because too few others answer. */
@@ -90,7 +91,7 @@ public final class ReadinessRules {
             return false;
         }
         int readableCount = 0;
-        for (Link link : replica.getLinks()) {
+        for (ReplicaLink link : replica.getLinks()) {
             if (link.peer.isReachable()
                     && replica.getReplicaSet().isCurrent(link.peer.nodeId)
                     && link.isReportedAs(SourceFlags.READABLE)) {
@@ -103,16 +104,16 @@ public final class ReadinessRules {
     /**
      * Returns whether an operator may let the replica answer: it is whole, or no peer can advance its rebuild.
      *
-     * @param requiredStamp see {@link #isConfirmedByAllPeers}
+     * @param requiredHlcTime see {@link #isConfirmedByAllPeers}
      */
-    static boolean canOverride(RangeReplica replica, long requiredStamp) {
-        if (replica.isReady() || replica.getPhase() == Phase.FILLING) {
+    static boolean canOverride(RangeReplica replica, long requiredHlcTime) {
+        if (replica.isReady() || replica.getPhase() == Phase.BOOTSTRAPPING) {
             return false;
         }
         return replica.getPhase() == Phase.WHOLE
                 || (!replica.isBusy()
                         && !lacksOldRowsOfPeer(replica)
-                        && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredStamp)));
+                        && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredHlcTime)));
     }
 
     /** Returns whether an override would make a peer exchange its old rows for the snapshot of this empty copy. */
@@ -125,7 +126,7 @@ public final class ReadinessRules {
     }
 
     /** A peer that is unreachable or has not reported on the range counts as a source: it may be a write's only holder. */
-    private static boolean canAdvanceRebuild(Link link, long requiredStamp) {
+    private static boolean canAdvanceRebuild(ReplicaLink link, long requiredHlcTime) {
         if (link.peer.isDeclaredDead()) {
             return false;
         }
@@ -133,17 +134,17 @@ public final class ReadinessRules {
         if (link.replica.getStep() != Step.ROUNDS) {
             return mayHaveRows;
         }
-        return link.getSyncedStamp() < requiredStamp && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
+        return link.getSyncedHlcTime() < requiredHlcTime && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
     }
 
-    private static boolean isCovered(RangeReplica replica, int nodeId, long requiredStamp) {
-        return wasPulledAs(replica, nodeId, requiredStamp, SourceFlags.READABLE);
+    private static boolean isCovered(RangeReplica replica, int nodeId, long requiredHlcTime) {
+        return wasPulledAs(replica, nodeId, requiredHlcTime, SourceFlags.READABLE);
     }
 
-    private static boolean wasPulledAs(RangeReplica replica, int nodeId, long requiredStamp, int flags) {
+    private static boolean wasPulledAs(RangeReplica replica, int nodeId, long requiredHlcTime, int flags) {
         return replica.getLinks().stream()
                 .anyMatch(link -> link.peer.nodeId == nodeId
-                        && link.getSyncedStamp() >= requiredStamp
+                        && link.getSyncedHlcTime() >= requiredHlcTime
                         && link.wasSyncedAs(flags));
     }
 }

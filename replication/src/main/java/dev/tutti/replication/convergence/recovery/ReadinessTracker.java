@@ -1,8 +1,8 @@
 package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.change.RingChange.FilledRange;
-import dev.tutti.cluster.metadata.FillTask;
+import dev.tutti.cluster.change.RingChange.BootstrappedRange;
+import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Promotes replicas once their links allow it, and reports completed fills to the cluster. Confined to the shard's
+ * Promotes replicas once their links allow it, and reports completed bootstraps to the cluster. Confined to the shard's
  * event loop.
  */
 public final class ReadinessTracker {
@@ -28,11 +28,11 @@ public final class ReadinessTracker {
     private final ReplicaTable table;
     private final StateStore store;
     private final RollbackDetector rollbacks;
-    private final OnlyCopyVerifier onlyCopies;
+    private final SoleReplicaVerifier soleReplicas;
     private final int nodeId;
 
-    /** The replicas that were filled at their last update, since the last report. */
-    private final Set<RangeReplica> filledReplicas = new LinkedHashSet<>();
+    /** The replicas that were bootstrapped at their last update, since the last report. */
+    private final Set<RangeReplica> bootstrappedReplicas = new LinkedHashSet<>();
 
     private final List<RebuildEnd> unloggedRebuildEnds = new ArrayList<>();
 
@@ -45,7 +45,7 @@ public final class ReadinessTracker {
         this.table = table;
         this.store = store;
         this.rollbacks = rollbacks;
-        onlyCopies = new OnlyCopyVerifier(context);
+        soleReplicas = new SoleReplicaVerifier(context);
         nodeId = context.cluster().getLocalNodeId();
     }
 
@@ -53,24 +53,24 @@ public final class ReadinessTracker {
         return rebuiltRangeCount;
     }
 
-    /** Returns whether the cluster waits for the report that the replica is filled. */
-    public boolean isUnfilled(RangeReplica replica) {
-        return replica.getReplicaSet().isUnfilled(nodeId);
+    /** Returns whether the cluster waits for the report that the replica is bootstrapped. */
+    public boolean needsBootstrap(RangeReplica replica) {
+        return replica.getReplicaSet().needsBootstrap(nodeId);
     }
 
     public void promoteReplicas(List<RangeReplica> candidates) {
         long lastSuspicionNanos = table.getBootNanos();
-        long requiredStamp = context.sealClock().getStampBound(lastSuspicionNanos);
+        long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(lastSuspicionNanos);
         for (RangeReplica replica : candidates) {
             if (replica.getSuspicionNanos() != lastSuspicionNanos) {
                 lastSuspicionNanos = replica.getSuspicionNanos();
-                requiredStamp = context.sealClock().getStampBound(lastSuspicionNanos);
+                requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(lastSuspicionNanos);
             }
             if (!mayBeInObsoleteReplicaSet(replica) && !mayHaveLostEpochOfPeer(replica)) {
-                promoteReplica(replica, requiredStamp);
+                promoteReplica(replica, requiredHlcTime);
             }
         }
-        onlyCopies.startScanIfNeeded();
+        soleReplicas.startScanIfNeeded();
         if (!unloggedRebuildEnds.isEmpty()) {
             logRebuildEnds();
         }
@@ -79,7 +79,7 @@ public final class ReadinessTracker {
     /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */
     public boolean mayBeInObsoleteReplicaSet(RangeReplica replica) {
         return table.isAwaitingEpochConfirmation(replica)
-                || rollbacks.mayHaveLostOnlyAdoption(replica)
+                || rollbacks.mayHaveLostOnlyEpochApplication(replica)
                 || rollbacks.mayHaveLostCutover(replica);
     }
 
@@ -91,17 +91,20 @@ public final class ReadinessTracker {
                                 > context.getMetadata().getEpoch());
     }
 
-    private void promoteReplica(RangeReplica replica, long requiredStamp) {
-        boolean isUnfilled = isUnfilled(replica);
-        if (!replica.isReady() && replica.getPhase() != Phase.FILLING) {
-            if (replica.isStartRecordedByAllPeers() && ReadinessRules.isConfirmedByAllPeers(replica, requiredStamp)) {
+    private void promoteReplica(RangeReplica replica, long requiredHlcTime) {
+        boolean needsBootstrap = needsBootstrap(replica);
+        if (!replica.isReady() && replica.getPhase() != Phase.BOOTSTRAPPING) {
+            if (replica.isStartRecordedByAllPeers() && ReadinessRules.isConfirmedByAllPeers(replica, requiredHlcTime)) {
                 confirmReplica(replica);
             } else if (replica.getState() == ReplicaState.UNCONFIRMED) {
-                vouchIfProven(replica, requiredStamp);
+                markProvisionalIfProven(replica, requiredHlcTime);
             }
         }
-        if (isUnfilled && !isReporting && isFilled(replica, requiredStamp) && !onlyCopies.queueScanIfNeeded(replica)) {
-            filledReplicas.add(replica);
+        if (needsBootstrap
+                && !isReporting
+                && isBootstrapped(replica, requiredHlcTime)
+                && !soleReplicas.queueScanIfNeeded(replica)) {
+            bootstrappedReplicas.add(replica);
         }
     }
 
@@ -114,13 +117,13 @@ public final class ReadinessTracker {
         }
     }
 
-    private void vouchIfProven(RangeReplica replica, long requiredStamp) {
+    private void markProvisionalIfProven(RangeReplica replica, long requiredHlcTime) {
         if (rollbacks.isProvenByMarker()) {
-            replica.markVouched(rollbacks::isProvenByMarker);
-        } else if (replica.hasSafeSeal()
-                && rollbacks.isProvenByVouchers(
-                        diskId -> ReadinessRules.isVoucherPulled(replica, diskId, requiredStamp))) {
-            replica.markVouched(() -> true);
+            replica.markProvisional(rollbacks::isProvenByMarker);
+        } else if (replica.hasSafeClosedTimestamp()
+                && rollbacks.isProvenByAttesters(
+                        diskId -> ReadinessRules.isAttesterPulled(replica, diskId, requiredHlcTime))) {
+            replica.markProvisional(() -> true);
         }
     }
 
@@ -143,33 +146,35 @@ public final class ReadinessTracker {
         }
     }
 
-    /** A new epoch may have replaced the links by which a replica was judged filled. */
+    /** A new epoch may have replaced the links by which a replica was judged bootstrapped. */
     public void onMetadataChanged() {
-        onlyCopies.onMetadataChanged();
-        filledReplicas.clear();
+        soleReplicas.onMetadataChanged();
+        bootstrappedReplicas.clear();
     }
 
-    /** Proposes the fills that have completed, unless a proposal is running. One that fails is made again later. */
-    public void reportFills() {
-        var filled = new ArrayList<FilledRange>();
-        for (RangeReplica replica : filledReplicas) {
+    /**
+     * Proposes the bootstraps that have completed, unless a proposal is running. One that fails is made again later.
+     */
+    public void reportBootstraps() {
+        var bootstrapped = new ArrayList<BootstrappedRange>();
+        for (RangeReplica replica : bootstrappedReplicas) {
             // A rebuild may have started since the update.
             if (replica.getReadReadiness() != ReadReadiness.NOT_READY) {
-                if (replica.getPhase() == Phase.FILLING) {
-                    replica.finishFill();
+                if (replica.getPhase() == Phase.BOOTSTRAPPING) {
+                    replica.finishBootstrap();
                 }
-                filled.add(new FilledRange(
+                bootstrapped.add(new BootstrappedRange(
                         replica.keyspace.keyspaceId,
                         replica.range,
                         replica.getReplicaSet().version()));
             }
         }
-        filledReplicas.clear();
-        if (!filled.isEmpty()) {
+        bootstrappedReplicas.clear();
+        if (!bootstrapped.isEmpty()) {
             isReporting = true;
             context.requireSuccessUnlessClosed(store.saveReplicas(table)
                     .thenCompose(_ -> context.cluster()
-                            .propose(new RingChange.ReportFilled(nodeId, filled))
+                            .propose(new RingChange.ReportBootstrapped(nodeId, bootstrapped))
                             .handleAsync((_, _) -> isReporting = false, context.loop())));
         }
     }
@@ -179,7 +184,7 @@ public final class ReadinessTracker {
         rollbacks.trustEpoch();
         List<RangeReplica> replicas = table.getReplicas().stream()
                 .filter(replica -> ReadinessRules.canOverride(
-                        replica, context.sealClock().getStampBound(replica.getSuspicionNanos())))
+                        replica, context.closedTimestampClock().getHlcTimeBound(replica.getSuspicionNanos())))
                 .toList();
         for (RangeReplica replica : replicas) {
             replica.overrideReadiness(context.getRandom());
@@ -188,15 +193,16 @@ public final class ReadinessTracker {
         return replicas.size();
     }
 
-    private boolean isFilled(RangeReplica replica, long suspicionStamp) {
+    private boolean isBootstrapped(RangeReplica replica, long suspicionHlcTime) {
         if (replica.getStep() != Step.ROUNDS || replica.getReadReadiness() == ReadReadiness.NOT_READY) {
             return false;
         }
         // The sources must be past every write that this replica acknowledged and then discarded, or may have lost.
-        long requiredStamp = replica.getPhase() == Phase.FILLING
-                ? Math.max(replica.getDiscardBound(), suspicionStamp)
+        long requiredHlcTime = replica.getPhase() == Phase.BOOTSTRAPPING
+                ? Math.max(replica.getDiscardBound(), suspicionHlcTime)
                 : Convergence.NO_WATERMARK;
-        FillTask task = context.getMetadata().createFillTask(nodeId, replica.keyspace.keyspaceId, replica.range);
-        return ReadinessRules.isFilled(replica, task, requiredStamp);
+        BootstrapTask task =
+                context.getMetadata().createBootstrapTask(nodeId, replica.keyspace.keyspaceId, replica.range);
+        return ReadinessRules.isBootstrapped(replica, task, requiredHlcTime);
     }
 }

@@ -4,21 +4,21 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.convergence.recovery.NodeDisk.MarkerVerdict;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
-import dev.tutti.replication.convergence.state.Witness;
 import dev.tutti.storage.StorageEngine;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 
 /**
- * Owns a shard's {@link BootHistory}: gives the marker and peers the positions to witness, keeps their evidence for the
+ * Owns a shard's {@link BootHistory}: gives the marker and peers the positions to observe, keeps their evidence for the
  * disk, and rebuilds the node if the disk lacks one of them. Confined to the shard's event loop.
  */
 public final class RollbackDetector {
@@ -48,7 +48,7 @@ public final class RollbackDetector {
 
     private boolean hasUnconfirmedRollback;
     private boolean isMarked;
-    private boolean isUnconfirmedCopy;
+    private boolean isUnconfirmedReplica;
 
     public RollbackDetector(ConvergenceContext context, ReplicaTable table, StateStore store, NodeDisk disk) {
         this.context = context;
@@ -66,7 +66,7 @@ public final class RollbackDetector {
     }
 
     /** Gives the new shard with that index a history; logPosition is where the old shards' last start ended. */
-    public static void adoptHistory(ReshardedState state, int shard, long logPosition) {
+    public static void importHistory(ReshardedState state, int shard, long logPosition) {
         state.listRecords(BOOTS).stream()
                 .mapToLong(old -> old.boots().getLast().bootNumber())
                 .max()
@@ -81,7 +81,7 @@ public final class RollbackDetector {
 
     /**
      * Checks the disk against the marker and makes the current start durable. Call it before the shard writes. No peer
-     * may witness the start before the future completes.
+     * may observe the start before the future completes.
      */
     public CompletableFuture<Void> recordStart() {
         String prefix = "shard" + context.rpc().getLocalEndpoint().shard();
@@ -143,41 +143,42 @@ public final class RollbackDetector {
         return context.loop();
     }
 
-    public Witness getDurablePosition() {
-        return history.createWitness(context.storage().getDurablePosition(), getUptimeMillis());
+    public ObservedLogPosition getDurablePosition() {
+        return history.createObservedPosition(context.storage().getDurablePosition(), getUptimeMillis());
     }
 
-    /** Logs for how long this start has run, which tells the next one how old a peer's witness is. */
+    /** Logs for how long this start has run, which tells the next one how old a peer's observed log position is. */
     public CompletableFuture<Void> recordUptime() {
         return store.saveRecord(UPTIME, new Uptime(bootId, getUptimeMillis()));
     }
 
-    /** Completes once what the peer's witness proves, for the disk or against it, is durably recorded. */
-    public CompletableFuture<Void> checkWitness(Peer peer, Witness witness) {
-        if (!history.contains(witness)) {
-            return recordRollback(peer.endpoint.toString(), witness);
+    /** Completes once what the peer's observed log position proves, for the disk or against it, is durably recorded. */
+    public CompletableFuture<Void> checkObservedPosition(PeerShard peer, ObservedLogPosition observedPosition) {
+        if (!history.contains(observedPosition)) {
+            return recordRollback(peer.endpoint.toString(), observedPosition);
         }
         return disk.trustsTimedProofs()
-                ? saveHistory(history.addVoucher(
-                        peer.diskId, witness, context.settings().getVoucherWindowMillis()))
+                ? saveHistory(history.addAttester(
+                        peer.diskId, observedPosition, context.settings().getAttesterWindowMillis()))
                 : historyWrite;
     }
 
     /**
-     * Completes once a rollback that the witness of a node without shared ranges proves is durably recorded. A
-     * confirmation does not wait for such a node, and has recovered whatever was lost before it.
+     * Completes once a rollback that the observed log position of a node without shared ranges proves is durably
+     * recorded. A confirmation does not wait for such a node, and has recovered whatever was lost before it.
      *
-     * @param seal this shard's seal when it reported the position
+     * @param closedTimestamp this shard's closed timestamp when it reported the position
      */
-    CompletableFuture<Void> checkRackWitness(String address, Witness witness, long seal) {
-        return seal <= history.confirmedSeal() || history.contains(witness)
+    CompletableFuture<Void> checkRackObservation(
+            String address, ObservedLogPosition observedPosition, long closedTimestamp) {
+        return closedTimestamp <= history.confirmedClosedTimestamp() || history.contains(observedPosition)
                 ? historyWrite
-                : recordRollback(address, witness);
+                : recordRollback(address, observedPosition);
     }
 
-    private CompletableFuture<Void> recordRollback(String witnessName, Witness witness) {
-        String cause = "the disk was rolled back: it lacks a log position that " + witnessName + " witnessed";
-        return disk.recordRollback(cause, witness.bootNumber())
+    private CompletableFuture<Void> recordRollback(String observerName, ObservedLogPosition observedPosition) {
+        String cause = "the disk was rolled back: it lacks a log position that " + observerName + " witnessed";
+        return disk.recordRollback(cause, observedPosition.bootNumber())
                 .whenCompleteAsync((_, _) -> {}, getLoop())
                 .thenRun(() -> {});
     }
@@ -193,53 +194,56 @@ public final class RollbackDetector {
         return saveHistory(history.restartAfterRollback(lostBootNumber));
     }
 
-    /** Returns whether the marker alone proves that the disk lost nothing. {@link MarkerChecks} may withdraw that. */
+    /**
+     * Returns whether the marker alone proves that the disk lost nothing. {@link DiskMarkerChecks} may withdraw that.
+     */
     boolean isProvenByMarker() {
         return isMarked && disk.getMarkerChecks().mayServe();
     }
 
     /**
-     * Returns whether timed proofs are trusted, and the vouchers that satisfy isVoucherPulled prove the starts that the
-     * marker does not. False if the marker needs no voucher.
+     * Returns whether timed proofs are trusted, and the attesters that satisfy isAttesterPulled prove the starts that
+     * the marker does not. False if the marker needs no attester.
      */
-    boolean isProvenByVouchers(LongPredicate isVoucherPulled) {
+    boolean isProvenByAttesters(LongPredicate isAttesterPulled) {
         return disk.trustsTimedProofs()
                 && !isMarked
-                && history.isProvenSince(recoveredHistory.confirmedBootNumber(), isVoucherPulled);
+                && history.isProvenSince(recoveredHistory.confirmedBootNumber(), isAttesterPulled);
     }
 
     /**
-     * Returns whether a peer's seal lets the replica admit writes. A whole replica's acknowledgement counts toward a
-     * quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica alone.
+     * Returns whether a peer's closed timestamp lets the replica admit writes. A whole replica's acknowledgement counts
+     * toward a quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica
+     * alone.
      */
-    public boolean mayRelyOnPeerSeal(RangeReplica replica) {
+    public boolean mayRelyOnPeerClosedTimestamp(RangeReplica replica) {
         return !table.isAwaitingEpochConfirmation(replica)
                 && (replica.getPhase() != Phase.WHOLE
                         || disk.trustsTimedProofs()
                         || replica.isStartRecordedByAllPeers());
     }
 
-    /** See {@link MarkerChecks#recordContact}. */
+    /** See {@link DiskMarkerChecks#recordContact}. */
     public void recordContact(String address) {
         disk.getMarkerChecks().recordContact(address);
     }
 
-    /** Returns whether witness is a position of the current start. */
-    public boolean isCurrentStart(Witness witness) {
-        return witness.bootId() == bootId;
+    /** Returns whether observedPosition is a position of the current start. */
+    public boolean isCurrentStart(ObservedLogPosition observedPosition) {
+        return observedPosition.bootId() == bootId;
     }
 
     /**
      * Returns whether the directory has been copied since its last confirmation. The original may still run at another
-     * address, and forms quorums with the peers that have not adopted this one's.
+     * address, and forms quorums with the peers that have not applied this one's.
      */
-    public boolean isUnconfirmedCopy() {
-        return isUnconfirmedCopy;
+    public boolean isUnconfirmedReplica() {
+        return isUnconfirmedReplica;
     }
 
     /**
      * Returns whether the disk may lack a schema or role change for which it was counted. True after a restart until
-     * the acceptors confirm the shard's epoch, unless the marker or a trusted voucher proves the disk.
+     * the acceptors confirm the shard's epoch, unless the marker or a trusted attester proves the disk.
      */
     public boolean mayHaveLostEpoch() {
         return hasUnconfirmedRollback || (lacksEpochProof && !isProvenByMarker());
@@ -262,9 +266,9 @@ public final class RollbackDetector {
     /**
      * Returns whether the replica may have lost an epoch that none of its peers knows: a change of the schema, the roles
      * or the ring waits for only one of two replicas, and for an only copy. The pair must then neither confirm nor
-     * complete each other. With timed proofs an only copy is trusted, since it has no peer that could vouch for it.
+     * complete each other. With timed proofs an only copy is trusted, since it has no peer that could attest to it.
      */
-    public boolean mayHaveLostOnlyAdoption(RangeReplica replica) {
+    public boolean mayHaveLostOnlyEpochApplication(RangeReplica replica) {
         int replicaCount = replica.getReplicaSet().current().length;
         return !replica.isReady()
                 && (replicaCount == 2 || (replicaCount == 1 && !disk.trustsTimedProofs()))
@@ -272,32 +276,35 @@ public final class RollbackDetector {
     }
 
     /**
-     * Returns whether the replica's fill may have ended in an epoch that the disk has lost. It may be the only member
-     * that the quorums before and after that epoch share, so it must neither answer nor finish the fill again.
+     * Returns whether the replica's bootstrap may have ended in an epoch that the disk has lost. It may be the only
+     * member that the quorums before and after that epoch share, so it must neither answer nor finish the bootstrap
+     * again.
      */
     public boolean mayHaveLostCutover(RangeReplica replica) {
-        return replica.getPhase() == Phase.FILLING && mayHaveLostEpoch();
+        return replica.getPhase() == Phase.BOOTSTRAPPING && mayHaveLostEpoch();
     }
 
     /**
      * Records whether earlier starts still need proofs. They may do so again, once the shard learns of a keyspace from
      * before this start. A restarted shard has confirmed nothing without ranges, or while it may lack a keyspace.
      */
-    public CompletableFuture<Void> recordConfirmation(long seal) {
+    public CompletableFuture<Void> recordConfirmation(long closedTimestamp) {
         boolean isConfirmed =
-                table.countReplicas(state -> state == ReplicaState.UNCONFIRMED || state == ReplicaState.VOUCHED) == 0
+                table.countReplicas(state -> state == ReplicaState.UNCONFIRMED || state == ReplicaState.PROVISIONAL)
+                                == 0
                         && !mayHaveLostEpoch()
                         && !(table.getReplicas().isEmpty() && !context.cluster().isNewDisk());
         long bootNumber = isConfirmed ? history.boots().getLast().bootNumber() : recoveredHistory.confirmedBootNumber();
         return bootNumber == history.confirmedBootNumber() && hasUnconfirmedRollback == history.hasUnconfirmedRollback()
                 ? historyWrite
-                : saveHistory(history.withConfirmation(bootNumber, isConfirmed ? seal : history.confirmedSeal())
+                : saveHistory(history.withConfirmation(
+                                bootNumber, isConfirmed ? closedTimestamp : history.confirmedClosedTimestamp())
                         .withUnconfirmedRollback(hasUnconfirmedRollback));
     }
 
     /**
      * Asks the acceptors whether the shard's epoch is the latest, if a rollback may have taken a later one. Replicas
-     * that never adopted that one would otherwise complete the rebuild in an obsolete replica set.
+     * that never applied that one would otherwise complete the rebuild in an obsolete replica set.
      */
     public void startEpochConfirmationIfNeeded() {
         if (!(table.isEpochUnconfirmed() || mayHaveLostEpoch() || mayLackOlderKeyspace) || isConfirmingEpoch) {
@@ -321,9 +328,9 @@ public final class RollbackDetector {
 
     private CompletableFuture<Void> saveHistory(BootHistory newHistory) {
         history = newHistory;
-        isUnconfirmedCopy = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
+        isUnconfirmedReplica = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
         isMarked = history.isProvenSince(recoveredHistory.confirmedBootNumber(), _ -> false);
-        lacksEpochProof = lacksEpochProof && !isProvenByVouchers(_ -> true);
+        lacksEpochProof = lacksEpochProof && !isProvenByAttesters(_ -> true);
         historyWrite = store.saveRecord(BOOTS, history);
         return historyWrite;
     }

@@ -4,8 +4,8 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
@@ -40,7 +40,7 @@ final class SourceVerifier {
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final Runnable progressListener;
-    private final Set<Link> verifiedLinks = new HashSet<>();
+    private final Set<ReplicaLink> verifiedLinks = new HashSet<>();
     private final Map<Endpoint, Verification> verificationsByRequester = new HashMap<>();
     private boolean isRunning;
 
@@ -59,13 +59,13 @@ final class SourceVerifier {
         return replica.getPhase() == Phase.REBUILDING
                 && !replica.isNewMember()
                 && replica.getLinks().stream()
-                                .filter(SourceVerifier::mayHaveCopy)
+                                .filter(SourceVerifier::mayHaveReplica)
                                 .count()
                         <= 1
                 && replica.getLinks().stream().noneMatch(verifiedLinks::contains);
     }
 
-    private static boolean mayHaveCopy(Link link) {
+    private static boolean mayHaveReplica(ReplicaLink link) {
         return link.replica.getReplicaSet().isCurrent(link.peer.nodeId)
                 && !link.peer.isDeclaredDead()
                 && !link.isReportedAs(SourceFlags.NO_SOURCE);
@@ -77,14 +77,14 @@ final class SourceVerifier {
         if (isRunning) {
             return;
         }
-        List<Link> sources = replicas.stream()
+        List<ReplicaLink> sources = replicas.stream()
                 .filter(this::needsVerification)
                 .flatMap(replica -> replica.getLinks().stream())
                 .filter(link -> link.isReportedAs(SourceFlags.WHOLE) && link.peer.isReachable())
                 .toList();
         if (!sources.isEmpty()) {
             // A source that keeps failing must not delay the others.
-            Link selected = sources.get(context.getRandom().nextInt(sources.size()));
+            ReplicaLink selected = sources.get(context.getRandom().nextInt(sources.size()));
             verifyLinks(sources.stream()
                     .filter(link ->
                             link.peer.equals(selected.peer) && link.replica.keyspace.equals(selected.replica.keyspace))
@@ -93,7 +93,7 @@ final class SourceVerifier {
         }
     }
 
-    private void verifyLinks(List<Link> links) {
+    private void verifyLinks(List<ReplicaLink> links) {
         isRunning = true;
         var request = new VerifyRequest(
                 context.getRandom().nextLong(),

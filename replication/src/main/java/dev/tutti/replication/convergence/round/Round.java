@@ -6,9 +6,9 @@ import dev.tutti.replication.convergence.round.RoundProtocol.ReplicaReport;
 import dev.tutti.replication.convergence.round.RoundProtocol.RoundResponse;
 import dev.tutti.replication.convergence.round.RoundProtocol.TotalsRequest;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaQueue;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -30,24 +30,24 @@ import org.jspecify.annotations.Nullable;
 final class Round {
     private final ConvergenceContext context;
     private final ReplicaQueue changedReplicas;
-    private final Peer peer;
+    private final PeerShard peer;
     private final long generation;
     private final RoundResponse response;
     private final ReplicaReport report;
     /** Per row of the report; null where the two sides disagree about the replica set. */
-    private final @Nullable Link[] links;
+    private final @Nullable ReplicaLink[] links;
 
-    /** @param generation see {@link Link#recordSync} */
-    Round(ConvergenceContext context, ReplicaTable table, Peer peer, long generation, RoundResponse response) {
+    /** @param generation see {@link ReplicaLink#recordSync} */
+    Round(ConvergenceContext context, ReplicaTable table, PeerShard peer, long generation, RoundResponse response) {
         this.generation = generation;
         this.context = context;
         this.peer = peer;
         changedReplicas = table.getChangedReplicas();
         this.response = response;
         report = ReplicaReport.decode(response.replicas());
-        links = new Link[report.ids().length];
+        links = new ReplicaLink[report.ids().length];
         for (int row = 0; row < links.length; row++) {
-            Link link = table.getLink(report.ids()[row], peer.endpoint);
+            ReplicaLink link = table.getLink(report.ids()[row], peer.endpoint);
             if (link != null && link.replica.getReplicaSet().version() == report.versions()[row]) {
                 links[row] = link;
             }
@@ -58,7 +58,7 @@ final class Round {
     Set<RangeReplica> findOvertakenReplicas() {
         var overtaken = new HashSet<RangeReplica>();
         for (int row = 0; row < links.length; row++) {
-            Link link = links[row];
+            ReplicaLink link = links[row];
             if (link != null
                     && !link.replica.isDiscarding()
                     && report.watermarks()[row] > link.replica.getMaxSourceWatermark()) {
@@ -70,13 +70,16 @@ final class Round {
         return overtaken;
     }
 
-    /** Returns the replicas that lack a safe seal, and in whose range the peer's seal has bounded all completeStamps. */
-    List<RangeReplica> findReplicasWithUnsafeSeal() {
+    /**
+     * Returns the replicas that lack a safe closed timestamp, and in whose range the peer's closed timestamp has
+     * bounded all completeHlcTimes.
+     */
+    List<RangeReplica> findReplicasWithUnsafeClosedTimestamp() {
         var replicas = new ArrayList<RangeReplica>();
         for (int row = 0; row < links.length; row++) {
-            Link link = links[row];
+            ReplicaLink link = links[row];
             if (link != null
-                    && !link.replica.hasSafeSeal()
+                    && !link.replica.hasSafeClosedTimestamp()
                     && SourceFlags.has((int) report.flags()[row], SourceFlags.PULLABLE)) {
                 replicas.add(link.replica);
             }
@@ -85,18 +88,18 @@ final class Round {
     }
 
     /** Records the peer's state in the page that starts at firstReplicaId, and compares totals. */
-    CompletableFuture<Void> run(long firstReplicaId, long lagStamp) {
+    CompletableFuture<Void> run(long firstReplicaId, long lagHlcTime) {
         int endIndex = response.nextReplicaId() == RoundProtocol.NO_REPLICA_ID
                 ? peer.getLinks().size()
                 : peer.findLinkIndex(response.nextReplicaId());
-        peer.getLinks().subList(peer.findLinkIndex(firstReplicaId), endIndex).forEach(Link::clearReportedFlags);
+        peer.getLinks().subList(peer.findLinkIndex(firstReplicaId), endIndex).forEach(ReplicaLink::clearReportedFlags);
         long nowNanos = context.getNowNanos();
         for (int row = 0; row < links.length; row++) {
-            Link link = links[row];
+            ReplicaLink link = links[row];
             if (link != null) {
                 recordReport(link, row);
                 changedReplicas.add(link.replica);
-                if (link.getReportedCompleteStamp() >= lagStamp) {
+                if (link.getReportedCompleteHlcTime() >= lagHlcTime) {
                     link.recordPeerCaughtUp(nowNanos);
                 }
             }
@@ -112,54 +115,54 @@ final class Round {
         return undecidedGroups.isEmpty() ? CompletableFuture.completedFuture(null) : compareRanges(undecidedGroups);
     }
 
-    private void recordReport(Link link, int row) {
+    private void recordReport(ReplicaLink link, int row) {
         RangeReplica replica = link.replica;
 
         // Purging follows this schema's grace periods, so only a peer that enforces them may advance the watermark.
         boolean hasSameSchema = response.schemaEpoch() == context.getSchemaEpoch();
         long purgeFence = response.times().purgeFence();
-        long completeStamp = Convergence.NO_WATERMARK;
+        long completeHlcTime = Convergence.NO_WATERMARK;
         if (hasSameSchema && purgeFence != Long.MAX_VALUE) {
-            completeStamp = report.completeStamps()[row];
+            completeHlcTime = report.completeHlcTimes()[row];
             replica.raisePurgeFence(purgeFence);
         }
-        link.recordReport((int) report.flags()[row], completeStamp, report.watermarks()[row]);
+        link.recordReport((int) report.flags()[row], completeHlcTime, report.watermarks()[row]);
         replica.inheritWatermark(link);
         if (replica.isDiscarding() && !replica.isBusy() && link.isReportedAs(SourceFlags.WHOLE)) {
             raiseDiscardBound(link);
         }
-        if (!replica.keyspace.sums.hasTotalAt(response.stamp()) && response.stamp() > link.getSyncedStamp()) {
+        if (!replica.keyspace.sums.hasTotalAt(response.hlcTime()) && response.hlcTime() > link.getSyncedHlcTime()) {
             link.requirePull();
         }
     }
 
-    private void raiseDiscardBound(Link link) {
+    private void raiseDiscardBound(ReplicaLink link) {
         RangeReplica replica = link.replica;
         if (!replica.isNewMember()) {
             replica.raiseWatermark(link.getReportedWatermark());
             replica.raiseDiscardBound(replica.getWatermark());
-        } else if (replica.getDiscardBound() == RangeReplica.NO_DISCARD_BOUND && !mayHaveOldSeal(link)) {
-            // No replica's completeStamp from before the new member's admission exceeds the peer's seal.
-            replica.raiseDiscardBound(response.times().seal());
+        } else if (replica.getDiscardBound() == RangeReplica.NO_DISCARD_BOUND && !mayHaveOldClosedTimestamp(link)) {
+            // No replica's completeHlcTime from before the new member's admission exceeds the peer's closed timestamp.
+            replica.raiseDiscardBound(response.times().closedTimestamp());
         }
     }
 
-    /** A fill must tolerate a source with an old disk. For a rebuild that would be the second lost copy. */
-    private static boolean mayHaveOldSeal(Link link) {
-        return link.replica.getPhase() == Phase.FILLING
+    /** A bootstrap must tolerate a source with an old disk. For a rebuild that would be the second lost copy. */
+    private static boolean mayHaveOldClosedTimestamp(ReplicaLink link) {
+        return link.replica.getPhase() == Phase.BOOTSTRAPPING
                 && !link.isReportedAs(SourceFlags.READABLE)
                 && !link.isReportedAs(SourceFlags.INTACT);
     }
 
-    /** Returns the row's link if the totals at the response's stamp can advance it. */
-    private @Nullable Link getComparableLink(int row) {
-        Link link = links[row];
+    /** Returns the row's link if the totals at the response's HLC time can advance it. */
+    private @Nullable ReplicaLink getComparableLink(int row) {
+        ReplicaLink link = links[row];
         return link != null
                         && !link.needsPull()
                         && link.isCurrent()
                         && SourceFlags.has((int) report.flags()[row], SourceFlags.PULLABLE)
-                        && response.stamp() >= link.getSyncedStamp()
-                        && link.replica.keyspace.sums.hasTotalAt(response.stamp())
+                        && response.hlcTime() >= link.getSyncedHlcTime()
+                        && link.replica.keyspace.sums.hasTotalAt(response.hlcTime())
                 ? link
                 : null;
     }
@@ -172,7 +175,7 @@ final class Round {
     private boolean isGroupEqual(int group) {
         long expectedSum = 0;
         for (int row : streamRows(group).toArray()) {
-            Link link = getComparableLink(row);
+            ReplicaLink link = getComparableLink(row);
             if (link == null) {
                 return false;
             }
@@ -182,7 +185,7 @@ final class Round {
     }
 
     private void recordSync(int row) {
-        Objects.requireNonNull(links[row]).recordSync(response.stamp(), (int) report.flags()[row], generation);
+        Objects.requireNonNull(links[row]).recordSync(response.hlcTime(), (int) report.flags()[row], generation);
     }
 
     private CompletableFuture<Void> compareRanges(List<Integer> groups) {
@@ -190,7 +193,7 @@ final class Round {
                 .flatMapToInt(this::streamRows)
                 .mapToLong(row -> report.ids()[row])
                 .toArray();
-        var request = new TotalsRequest(response.stamp(), replicaIds);
+        var request = new TotalsRequest(response.hlcTime(), replicaIds);
         return context.rpc()
                 .call(
                         peer.endpoint,
@@ -208,14 +211,14 @@ final class Round {
     }
 
     /**
-     * The totals count only if they add up to the round's sum. A peer that no longer has them at the stamp returns zero,
-     * which is also the total of a range without writes.
+     * The totals count only if they add up to the round's sum. A peer that no longer has them at the HLC time returns
+     * zero, which is also the total of a range without writes.
      */
     private void compareGroup(int group, long[] peerTotals) {
         boolean areValid = Arrays.stream(peerTotals).sum() == response.groupSums()[group];
         for (int index = 0; index < peerTotals.length; index++) {
             int row = group * RoundProtocol.GROUP_SIZE + index;
-            Link link = getComparableLink(row);
+            ReplicaLink link = getComparableLink(row);
             if (link != null) {
                 changedReplicas.add(link.replica);
                 if (areValid && peerTotals[index] == getExpectedTotal(link)) {
@@ -227,7 +230,7 @@ final class Round {
         }
     }
 
-    private long getExpectedTotal(Link link) {
-        return link.getExpectedTotal(response.stamp());
+    private long getExpectedTotal(ReplicaLink link) {
+        return link.getExpectedTotal(response.hlcTime());
     }
 }

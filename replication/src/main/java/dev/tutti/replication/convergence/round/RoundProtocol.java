@@ -1,10 +1,11 @@
 package dev.tutti.replication.convergence.round;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.state.ColumnCodec;
-import dev.tutti.replication.convergence.state.Link;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
-import dev.tutti.replication.convergence.state.Witness;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +16,20 @@ import org.jspecify.annotations.Nullable;
 final class RoundProtocol {
     /**
      * @param incarnation see {@link ReplicaTable#getIncarnation}
-     * @param position the sender's durable position, so that even an idle peer witnesses its writes soon
-     * @param asksForRound whether the peer should start a round in return, because the sender has started or adopted a
+     * @param position the sender's durable position, so that even an idle peer observes its writes soon
+     * @param asksForRound whether the peer should start a round in return, because the sender has started or applied a
      *     new version
      * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
      * @param firstReplicaId the start of the page of shared ranges to compare; {@link #NO_REPLICA_ID} for the first
-     * @param senderDiskId names the disk whose witness is asked for, since the receiver's epoch may have another one at
-     *     the sender's address; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
+     * @param senderDiskId names the disk whose observed log position is asked for, since the receiver's epoch may have
+     *     another one at the sender's address; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
      * @param receiverDiskId any other disk refuses the request; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
      * @param minPageRangeCount raises the size of the page above the receiver's choice; 0 if omitted
      */
     record RoundRequest(
-            long seal,
+            @JsonProperty("seal") long closedTimestamp,
             long incarnation,
-            Witness position,
+            ObservedLogPosition position,
             boolean asksForRound,
             boolean isRepairing,
             long firstReplicaId,
@@ -40,25 +41,26 @@ final class RoundProtocol {
      * What two shards know of each other's disks.
      *
      * @param position the sender's durable position
-     * @param witness the receiver's position as the sender last saw it
-     * @param hasCheckedDisk whether the sender has durably acted on the receiver's witness, which may then be replaced
+     * @param observedPosition the receiver's position as the sender last saw it
+     * @param hasCheckedDisk whether the sender has durably acted on the receiver's observed log position, which may
+     *     then be replaced
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
-     * @param isWitnessUnlogged whether the start in witness may not be durable yet. A sender that omits it logs the
-     *     witness at its next tick.
+     * @param isObservedPositionUnlogged whether the start in observedPosition may not be durable yet. A sender that
+     *     omits it logs the observed log position at its next tick.
      */
     record DiskEvidence(
             long incarnation,
-            Witness position,
-            @Nullable Witness witness,
+            ObservedLogPosition position,
+            @JsonProperty("witness") @Nullable ObservedLogPosition observedPosition,
             boolean hasCheckedDisk,
             long restartToken,
-            boolean isWitnessUnlogged) {}
+            @JsonProperty("isWitnessUnlogged") boolean isObservedPositionUnlogged) {}
 
     /** The sender's clocks, in microseconds; see {@link dev.tutti.cluster.gossip.ClusterClock}. */
-    record Times(long estimate, long seal, long purgeFence) {}
+    record Times(long estimate, @JsonProperty("seal") long closedTimestamp, long purgeFence) {}
 
     /**
-     * @param stamp the sealed stamp up to which the sums count writes
+     * @param hlcTime the closed timestamp up to which the sums count writes
      * @param replicas the page of shared ranges, as a {@link ReplicaReport}
      * @param groupSums the Merkle level above the ranges: the sum of the totals of each {@link #GROUP_SIZE} of them
      * @param nextReplicaId the start of the next page, or {@link #NO_REPLICA_ID} after the last
@@ -68,26 +70,26 @@ final class RoundProtocol {
             Times times,
             long epoch,
             long schemaEpoch,
-            long stamp,
+            @JsonProperty("stamp") long hlcTime,
             byte[] replicas,
             long[] groupSums,
             long nextReplicaId) {}
 
-    record TotalsRequest(long stamp, long[] replicaIds) {}
+    record TotalsRequest(@JsonProperty("stamp") long hlcTime, long[] replicaIds) {}
 
     /** @param totals per requested range; arbitrary for one that the sender cannot answer */
     record TotalsResponse(long[] totals) {}
 
     /** The state of the sender's replicas, by row. */
-    record ReplicaReport(long[] ids, long[] versions, long[] flags, long[] completeStamps, long[] watermarks) {
+    record ReplicaReport(long[] ids, long[] versions, long[] flags, long[] completeHlcTimes, long[] watermarks) {
         private static final int COLUMN_COUNT = 5;
 
-        static byte[] encode(List<Link> links, ResponderContext shard) {
+        static byte[] encode(List<ReplicaLink> links, ResponderContext shard) {
             return ColumnCodec.encode(links, COLUMN_COUNT, (link, values) -> {
                 values[0] = link.replica.getId();
                 values[1] = link.replica.getReplicaSet().version();
                 values[2] = shard.getSourceFlags(link.replica);
-                values[3] = link.replica.getDurableCompleteStamp();
+                values[3] = link.replica.getDurableCompleteHlcTime();
                 values[4] = link.replica.getDurableWatermark();
             });
         }

@@ -10,8 +10,8 @@ import dev.tutti.replication.convergence.round.RoundProtocol.Times;
 import dev.tutti.replication.convergence.round.RoundProtocol.TotalsRequest;
 import dev.tutti.replication.convergence.round.RoundProtocol.TotalsResponse;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Link;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.PeerShard;
+import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,17 +31,19 @@ public final class RoundResponder {
     }
 
     /** Call this once the start is durable. roundStarter is told of each peer that a round should visit now. */
-    public void start(Consumer<Peer> roundStarter) {
+    public void start(Consumer<PeerShard> roundStarter) {
         context.rpc().register(RoundProtocol.ROUND, (sender, request) -> {
             if (!table.isReceiver(request.receiverDiskId())) {
                 return CompletableFuture.failedFuture(new RpcException("the address has diskId=" + table.getDiskId()));
             }
             shard.rollbacks().recordContact(sender.address());
-            Peer peer = findPeer(sender, request);
+            PeerShard peer = findPeer(sender, request);
             if (peer != null && peer.endpoint.equals(sender)) {
                 peer.recordIncarnation(request.incarnation());
                 peer.setRepairing(request.isRepairing());
-                if (!peer.advanceWitness(request.position()) || request.asksForRound() || !peer.isReachable()) {
+                if (!peer.advanceObservedPosition(request.position())
+                        || request.asksForRound()
+                        || !peer.isReachable()) {
                     roundStarter.accept(peer);
                 }
             }
@@ -55,30 +57,30 @@ public final class RoundResponder {
     }
 
     /** Returns the sender, which this shard's epoch may have at another address. */
-    private @Nullable Peer findPeer(Endpoint sender, RoundRequest request) {
+    private @Nullable PeerShard findPeer(Endpoint sender, RoundRequest request) {
         return request.senderDiskId() == ReplicaTable.UNKNOWN_DISK_ID
                 ? table.getPeer(sender)
                 : table.getPeerByDisk(request.senderDiskId(), sender.shard());
     }
 
     private RoundResponse createResponse(Endpoint sender, RoundRequest request) {
-        Peer peer = findPeer(sender, request);
-        List<Link> remaining = peer == null || !peer.endpoint.equals(sender)
+        PeerShard peer = findPeer(sender, request);
+        List<ReplicaLink> remaining = peer == null || !peer.endpoint.equals(sender)
                 ? List.of()
                 : peer.getLinks()
                         .subList(
                                 peer.findLinkIndex(request.firstReplicaId()),
                                 peer.getLinks().size());
         int pageRangeCount = Math.max(table.getStepRangeCount(), request.minPageRangeCount());
-        List<Link> links = remaining.subList(0, Math.min(remaining.size(), pageRangeCount));
+        List<ReplicaLink> links = remaining.subList(0, Math.min(remaining.size(), pageRangeCount));
         long nextReplicaId = links.size() < remaining.size()
                 ? remaining.get(links.size()).replica.getId()
                 : RoundProtocol.NO_REPLICA_ID;
-        long stamp = shard.sealer().chooseCommonStamp(request.seal());
+        long hlcTime = shard.closedTimestampPublisher().chooseCommonHlcTime(request.closedTimestamp());
         int groupSize = RoundProtocol.GROUP_SIZE;
         var groupSums = new long[Math.ceilDiv(links.size(), groupSize)];
         for (int index = 0; index < links.size(); index++) {
-            groupSums[index / groupSize] += links.get(index).replica.total.getValue(stamp);
+            groupSums[index / groupSize] += links.get(index).replica.total.getValue(hlcTime);
         }
         byte[] replicas = ReplicaReport.encode(links, shard);
         context.transfer().counters().addSentDigestBytes(replicas.length + (long) Long.BYTES * groupSums.length);
@@ -86,20 +88,20 @@ public final class RoundResponder {
         var disk = new DiskEvidence(
                 table.getIncarnation(),
                 shard.rollbacks().getDurablePosition(),
-                peer == null ? null : peer.getWitness(),
+                peer == null ? null : peer.getObservedPosition(),
                 peer != null && peer.hasCheckedDisk(),
                 table.getRestarts().getToken(),
-                peer != null && peer.isWitnessUnlogged());
+                peer != null && peer.isObservedPositionUnlogged());
         var times = new Times(
-                context.sealClock().getEstimateMicros(),
-                shard.sealer().getSeal(),
-                shard.purgeRules().getFenceStamp());
+                context.closedTimestampClock().getEstimateMicros(),
+                shard.closedTimestampPublisher().getClosedTimestamp(),
+                shard.purgeRules().getFenceHlcTime());
         return new RoundResponse(
                 disk,
                 times,
                 context.getMetadata().getEpoch(),
                 context.getSchemaEpoch(),
-                stamp,
+                hlcTime,
                 replicas,
                 groupSums,
                 nextReplicaId);
@@ -108,9 +110,9 @@ public final class RoundResponder {
     private TotalsResponse getTotals(Endpoint sender, TotalsRequest request) {
         var totals = new long[request.replicaIds().length];
         for (int index = 0; index < totals.length; index++) {
-            Link link = table.getLink(request.replicaIds()[index], sender);
-            if (link != null && link.replica.keyspace.sums.hasTotalAt(request.stamp())) {
-                totals[index] = link.replica.total.getValue(request.stamp());
+            ReplicaLink link = table.getLink(request.replicaIds()[index], sender);
+            if (link != null && link.replica.keyspace.sums.hasTotalAt(request.hlcTime())) {
+                totals[index] = link.replica.total.getValue(request.hlcTime());
             }
         }
         context.transfer().counters().addSentDigestBytes(2L * Long.BYTES * totals.length);

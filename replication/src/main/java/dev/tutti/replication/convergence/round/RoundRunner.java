@@ -7,11 +7,11 @@ import dev.tutti.replication.convergence.round.RoundProtocol.DiskEvidence;
 import dev.tutti.replication.convergence.round.RoundProtocol.RoundRequest;
 import dev.tutti.replication.convergence.round.RoundProtocol.RoundResponse;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
-import dev.tutti.replication.convergence.state.Peer;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
+import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.StateStore;
-import dev.tutti.replication.convergence.state.Witness;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -19,13 +19,13 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs this shard's rounds with its peers, one at a time per peer, and checks the disk against their witnesses.
- * Confined to the shard's event loop.
+ * Runs this shard's rounds with its peers, one at a time per peer, and checks the disk against their observed log
+ * positions. Confined to the shard's event loop.
  */
 public final class RoundRunner {
     private static final int ACTIVE_INTERVAL_TICKS = 2;
 
-    /** Leaves a margin within {@link ConvergenceSettings#getVoucherWindowMillis}. */
+    /** Leaves a margin within {@link ConvergenceSettings#getAttesterWindowMillis}. */
     private static final int IDLE_INTERVAL_TICKS = 6;
 
     /** How soon the next rounds are needed. */
@@ -38,7 +38,7 @@ public final class RoundRunner {
     private final ConvergenceContext context;
     private final ReplicaTable table;
     private final StateStore store;
-    private final Sealer sealer;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
     private final RollbackDetector rollbacks;
     private final BooleanSupplier isRepairRequested;
     private final Runnable progressListener;
@@ -48,7 +48,7 @@ public final class RoundRunner {
             ConvergenceContext context,
             ReplicaTable table,
             StateStore store,
-            Sealer sealer,
+            ClosedTimestampPublisher closedTimestampPublisher,
             RollbackDetector rollbacks,
             BooleanSupplier isRepairRequested,
             Runnable progressListener) {
@@ -56,7 +56,7 @@ public final class RoundRunner {
         this.context = context;
         this.table = table;
         this.store = store;
-        this.sealer = sealer;
+        this.closedTimestampPublisher = closedTimestampPublisher;
         this.rollbacks = rollbacks;
         this.progressListener = progressListener;
     }
@@ -71,12 +71,16 @@ public final class RoundRunner {
                 List.copyOf(table.getPeers()).stream().map(this::runRound).toList());
     }
 
-    /** Runs a round with every reachable peer that may supply a {@link RangeReplica#hasSafeSeal safe seal}. */
-    public CompletableFuture<?> runRoundsForUnsafeSeals() {
+    /**
+     * Runs a round with every reachable peer that may supply a {@link RangeReplica#hasSafeClosedTimestamp safe
+     * closedTimestamp}.
+     */
+    public CompletableFuture<?> runRoundsForUnsafeClosedTimestamps() {
         return Futures.collect(List.copyOf(table.getPeers()).stream()
                 .filter(peer -> peer.isReachable()
                         && peer.getLinks().stream()
-                                .anyMatch(link -> !link.replica.hasSafeSeal() && !link.replica.isDiscarding()))
+                                .anyMatch(
+                                        link -> !link.replica.hasSafeClosedTimestamp() && !link.replica.isDiscarding()))
                 .map(this::runRound)
                 .toList());
     }
@@ -92,14 +96,14 @@ public final class RoundRunner {
     }
 
     public void startRequestedRounds() {
-        for (Peer peer : table.getPeers()) {
+        for (PeerShard peer : table.getPeers()) {
             if (peer.isRoundDue()) {
                 context.loop().requireSuccess(runRound(peer));
             }
         }
     }
 
-    private CompletableFuture<Boolean> runRound(Peer peer) {
+    private CompletableFuture<Boolean> runRound(PeerShard peer) {
         peer.recordRoundStart();
         return runPages(peer, RoundProtocol.NO_REPLICA_ID).handle((_, failure) -> {
             peer.recordRoundEnd();
@@ -112,9 +116,9 @@ public final class RoundRunner {
         });
     }
 
-    private CompletableFuture<Void> runPages(Peer peer, long firstReplicaId) {
+    private CompletableFuture<Void> runPages(PeerShard peer, long firstReplicaId) {
         var request = new RoundRequest(
-                sealer.getDurableSeal(),
+                closedTimestampPublisher.getDurableClosedTimestamp(),
                 table.getIncarnation(),
                 rollbacks.getDurablePosition(),
                 peer.needsReturnRound(),
@@ -122,7 +126,7 @@ public final class RoundRunner {
                 firstReplicaId,
                 table.getDiskId(),
                 peer.diskId,
-                table.hasUnstartedFill() ? table.getStepRangeCount() : 0);
+                table.hasUnstartedBootstrap() ? table.getStepRangeCount() : 0);
         long generation = table.getRestarts().getGeneration();
         return context.rpc()
                 .call(
@@ -140,26 +144,26 @@ public final class RoundRunner {
     }
 
     private CompletableFuture<Void> handleResponse(
-            Peer peer, long firstReplicaId, long generation, RoundResponse response) {
+            PeerShard peer, long firstReplicaId, long generation, RoundResponse response) {
         if (peer.getLinks().isEmpty() || !peer.equals(table.getPeer(peer.endpoint))) {
             return CompletableFuture.completedFuture(null);
         }
         roundCount += firstReplicaId == RoundProtocol.NO_REPLICA_ID ? 1 : 0;
-        context.sealClock().adoptPeerEstimate(response.times().estimate());
-        peer.setReportedSeal(response.times().seal());
+        context.closedTimestampClock().acceptPeerEstimate(response.times().estimate());
+        peer.setReportedClosedTimestamp(response.times().closedTimestamp());
         peer.setReachable(true, context.getNowNanos());
         peer.recordIncarnation(response.disk().incarnation());
         peer.recordRestartToken(response.disk().restartToken());
         peer.setReportedEpoch(response.epoch());
-        recordWitness(peer, response.disk());
-        Witness witness = response.disk().witness();
-        if (witness != null
-                && rollbacks.isCurrentStart(witness)
-                && !response.disk().isWitnessUnlogged()) {
+        recordObservedPosition(peer, response.disk());
+        ObservedLogPosition observedPosition = response.disk().observedPosition();
+        if (observedPosition != null
+                && rollbacks.isCurrentStart(observedPosition)
+                && !response.disk().isObservedPositionUnlogged()) {
             peer.markStartRecorded();
         }
         if (!peer.hasCheckedDisk()) {
-            return checkDisk(peer, witness).thenRun(() -> {
+            return checkDisk(peer, observedPosition).thenRun(() -> {
                 peer.markDiskChecked();
                 peer.requestRoundInBothDirections();
             });
@@ -171,7 +175,7 @@ public final class RoundRunner {
     }
 
     private CompletableFuture<Void> comparePage(
-            Peer peer, long firstReplicaId, long generation, RoundResponse response) {
+            PeerShard peer, long firstReplicaId, long generation, RoundResponse response) {
         var round = new Round(context, table, peer, generation, response);
         Set<RangeReplica> overtaken = round.findOvertakenReplicas();
         if (!overtaken.isEmpty()) {
@@ -179,37 +183,47 @@ public final class RoundRunner {
             return store.saveReplicas(table);
         }
         if (!rollbacks.mayHaveLostEpoch()) {
-            adoptSeal(round.findReplicasWithUnsafeSeal(), response.times().seal());
+            acceptClosedTimestamp(
+                    round.findReplicasWithUnsafeClosedTimestamp(),
+                    response.times().closedTimestamp());
         }
-        return round.run(firstReplicaId, sealer.getLagStamp());
+        return round.run(firstReplicaId, closedTimestampPublisher.getLagHlcTime());
     }
 
-    /** No completeStamp exceeds the seal of any replica in the latest replica set, so one peer's seal is enough. */
-    private void adoptSeal(List<RangeReplica> replicas, long peerSeal) {
-        if (!replicas.isEmpty() && sealer.adoptPeerSeal(peerSeal)) {
-            replicas.stream().filter(rollbacks::mayRelyOnPeerSeal).forEach(RangeReplica::markSealSafe);
+    /**
+     * No completeHlcTime exceeds the closed timestamp of any replica in the latest replica set, so one peer's closed
+     * timestamp is enough.
+     */
+    private void acceptClosedTimestamp(List<RangeReplica> replicas, long peerClosedTimestamp) {
+        if (!replicas.isEmpty() && closedTimestampPublisher.acceptPeerClosedTimestamp(peerClosedTimestamp)) {
+            replicas.stream()
+                    .filter(rollbacks::mayRelyOnPeerClosedTimestamp)
+                    .forEach(RangeReplica::markClosedTimestampSafe);
         }
     }
 
-    private void recordWitness(Peer peer, DiskEvidence disk) {
-        Witness position = disk.position();
+    private void recordObservedPosition(PeerShard peer, DiskEvidence disk) {
+        ObservedLogPosition position = disk.position();
 
-        if (!peer.advanceWitness(position) && (peer.getWitness() == null || disk.hasCheckedDisk())) {
-            peer.replaceWitness(position);
+        if (!peer.advanceObservedPosition(position) && (peer.getObservedPosition() == null || disk.hasCheckedDisk())) {
+            peer.replaceObservedPosition(position);
             // The peer's ranges wait for this.
-            peer.recordWitnessWriteStart();
+            peer.recordObservedPositionWriteStart();
             context.requireSuccessUnlessClosed(CompletableFuture.allOf(
-                            store.saveWitnesses(table), context.storage().awaitDurable())
+                            store.saveObservedPositions(table),
+                            context.storage().awaitDurable())
                     .thenRun(() -> {
-                        peer.recordWitnessWriteEnd();
+                        peer.recordObservedPositionWriteEnd();
                         peer.requestRoundInBothDirections();
                         progressListener.run();
                     }));
         }
     }
 
-    /** Completes once what the peer's witness proves is durably recorded. */
-    private CompletableFuture<Void> checkDisk(Peer peer, @Nullable Witness witness) {
-        return witness == null ? CompletableFuture.completedFuture(null) : rollbacks.checkWitness(peer, witness);
+    /** Completes once what the peer's observed log position proves is durably recorded. */
+    private CompletableFuture<Void> checkDisk(PeerShard peer, @Nullable ObservedLogPosition observedPosition) {
+        return observedPosition == null
+                ? CompletableFuture.completedFuture(null)
+                : rollbacks.checkObservedPosition(peer, observedPosition);
     }
 }

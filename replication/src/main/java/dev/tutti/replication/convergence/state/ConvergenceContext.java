@@ -28,7 +28,7 @@ public record ConvergenceContext(
         TransferContext transfer,
         ClusterService cluster,
         Supplier<ClusterMetadata> metadataView) {
-    public ClusterClock sealClock() {
+    public ClusterClock closedTimestampClock() {
         return cluster.getClock();
     }
 
@@ -49,7 +49,7 @@ public record ConvergenceContext(
     }
 
     public long getSchemaEpoch() {
-        return getMetadata().getSnapshot().schema().modificationEpoch();
+        return getMetadata().getCheckpoint().schema().modificationEpoch();
     }
 
     public List<Integer> getTableIds(int keyspaceId) {

@@ -2,13 +2,13 @@ package dev.tutti.replication.convergence.state;
 
 import static dev.tutti.replication.convergence.Convergence.NO_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.ADMISSION_EPOCH;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_STAMP;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_STAMP;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_HLC_TIME;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.IS_WAITING;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.PHASE;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.PINNED_WATERMARK;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.PURGE_FENCE_STAMP;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.PURGE_FENCE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.RANGE;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.STEP;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.WATERMARK;
@@ -36,9 +36,9 @@ public final class KeyspaceReplicas {
     public interface WatermarkVisitor {
         /**
          * @param pinnedWatermark the durable watermark, or the lower one at which a running transfer began
-         * @param purgeFenceStamp see {@link RangeReplica#raisePurgeFence}
+         * @param purgeFenceHlcTime see {@link RangeReplica#raisePurgeFence}
          */
-        void visitRange(int range, long durableWatermark, long pinnedWatermark, long purgeFenceStamp);
+        void visitRange(int range, long durableWatermark, long pinnedWatermark, long purgeFenceHlcTime);
     }
 
     public final int keyspaceId;
@@ -66,13 +66,13 @@ public final class KeyspaceReplicas {
     @Nullable
     RangeTable<ReplicaSet> replicaSets;
 
-    KeyspaceReplicas(int keyspaceId, int rangeCount, int shardCount, long bucketMicros, long seal) {
+    KeyspaceReplicas(int keyspaceId, int rangeCount, int shardCount, long bucketMicros, long closedTimestamp) {
         this.keyspaceId = keyspaceId;
         this.shardCount = shardCount;
         replicasByRange = new RangeReplica[rangeCount];
         importsBySlot = new RunningImports[Math.ceilDiv(rangeCount, shardCount)];
         durableWatermarksByRange = new long[rangeCount];
-        sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, seal);
+        sums = new WriteSums(Math.ceilDiv(rangeCount, shardCount), bucketMicros, closedTimestamp);
     }
 
     /** Returns the range's index among those that belong to this shard. */
@@ -153,11 +153,11 @@ public final class KeyspaceReplicas {
                 .filter(replica -> replica.getPhase() == state.getPhase());
     }
 
-    /** Returns the replicas that are {@link RangeReplica#setWaiting waiting} or whose watermark is below lagStamp. */
-    public List<RangeReplica> listWaitingOrLagging(long lagStamp) {
+    /** Returns the replicas that are {@link RangeReplica#setWaiting waiting} or whose watermark is below lagHlcTime. */
+    public List<RangeReplica> listWaitingOrLagging(long lagHlcTime) {
         var selected = new ArrayList<RangeReplica>();
         for (int row = 0; row < replicas.size(); row++) {
-            if (columns.get(IS_WAITING, row) != 0 || columns.get(DURABLE_WATERMARK, row) < lagStamp) {
+            if (columns.get(IS_WAITING, row) != 0 || columns.get(DURABLE_WATERMARK, row) < lagHlcTime) {
                 selected.add(replicas.get(row));
             }
         }
@@ -203,7 +203,7 @@ public final class KeyspaceReplicas {
                         (int) columns.get(RANGE, row),
                         watermark,
                         Math.min(watermark, columns.get(PINNED_WATERMARK, row)),
-                        columns.get(PURGE_FENCE_STAMP, row));
+                        columns.get(PURGE_FENCE_HLC_TIME, row));
             }
         }
     }
@@ -240,17 +240,20 @@ public final class KeyspaceReplicas {
         }
     }
 
-    /** Returns the action that makes the present stamps the durable ones, for when they have been logged. */
-    Runnable captureStamps() {
+    /** Returns the action that makes the present HLC times the durable ones, for when they have been logged. */
+    Runnable captureHlcTimes() {
         ReplicaColumns captured = columns;
-        long[] completeStamps = captured.getColumn(COMPLETE_STAMP).clone();
+        long[] completeHlcTimes = captured.getColumn(COMPLETE_HLC_TIME).clone();
         long[] watermarks = captured.getColumn(WATERMARK).clone();
         // A change of replicas replaces the columns, and is followed by a save of its own.
         return () -> {
             for (int row = 0; row < watermarks.length; row++) {
-                long completeStamp = Math.max(captured.get(DURABLE_COMPLETE_STAMP, row), completeStamps[row]);
-                // A rebuild may have reset completeStamp in the meantime.
-                captured.set(DURABLE_COMPLETE_STAMP, row, Math.min(completeStamp, captured.get(COMPLETE_STAMP, row)));
+                long completeHlcTime = Math.max(captured.get(DURABLE_COMPLETE_HLC_TIME, row), completeHlcTimes[row]);
+                // A rebuild may have reset completeHlcTime in the meantime.
+                captured.set(
+                        DURABLE_COMPLETE_HLC_TIME,
+                        row,
+                        Math.min(completeHlcTime, captured.get(COMPLETE_HLC_TIME, row)));
                 captured.raise(DURABLE_WATERMARK, row, watermarks[row]);
             }
             indexDurableWatermarks();

@@ -2,15 +2,15 @@ package dev.tutti.replication.convergence.state;
 
 import static dev.tutti.replication.convergence.Convergence.NO_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.ADMISSION_EPOCH;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_STAMP;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.COMPLETE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DISCARD_BOUND;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_STAMP;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_COMPLETE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.DURABLE_WATERMARK;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.IS_NEW_MEMBER;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.IS_WAITING;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.PHASE;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.PINNED_WATERMARK;
-import static dev.tutti.replication.convergence.state.ReplicaColumns.PURGE_FENCE_STAMP;
+import static dev.tutti.replication.convergence.state.ReplicaColumns.PURGE_FENCE_HLC_TIME;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.RANGE;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.STEP;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.WATERMARK;
@@ -27,15 +27,15 @@ import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This shard's copy of one range of one keyspace. Only this class changes its {@link ReplicaState} and its stamps.
+ * This shard's copy of one range of one keyspace. Only this class changes its {@link ReplicaState} and its HLC times.
  * Confined to the shard's event loop.
  *
  * <p>An illegal transition or a broken invariant stops the node:
  *
  * <ul>
- *   <li>A durable stamp is not above the stamp itself.
- *   <li>A copy that has yet to discard is complete up to no stamp, and only such a copy is a new member.
- *   <li>The watermark never decreases, and completeStamp only when a rebuild starts.
+ *   <li>A durable HLC time is not above the HLC time itself.
+ *   <li>A copy that has yet to discard is complete up to no HLC time, and only such a copy is a new member.
+ *   <li>The watermark never decreases, and completeHlcTime only when a rebuild starts.
  * </ul>
  */
 public final class RangeReplica {
@@ -56,7 +56,7 @@ public final class RangeReplica {
     private int row;
     private ReplicaState state;
     private ReplicaSet replicaSet;
-    private List<Link> links = List.of();
+    private List<ReplicaLink> links = List.of();
 
     /** In {@link Step#DISCARD}: whether storage may hold anything for the range. */
     private boolean mayHoldAtoms;
@@ -68,10 +68,10 @@ public final class RangeReplica {
     private int rebuildCount;
     private boolean hasLostAllRows;
 
-    /** In {@link ReplicaState#VOUCHED}: whether the proof of the disk counts at this moment. */
+    /** In {@link ReplicaState#PROVISIONAL}: whether the proof of the disk counts at this moment. */
     private BooleanSupplier isProofValid = () -> false;
 
-    private boolean hasSafeSeal;
+    private boolean hasSafeClosedTimestamp;
     private boolean isBusy;
     private boolean isRetired;
 
@@ -116,33 +116,35 @@ public final class RangeReplica {
         rebuildCause = cause;
         rebuildCount++;
         hasLostAllRows &= state == ReplicaState.REBUILD_DISCARDING;
-        hasSafeSeal = false;
+        hasSafeClosedTimestamp = false;
         mayHoldAtoms = true;
         suspicionNanos = nowNanos;
         columns.set(DISCARD_BOUND, row, NO_DISCARD_BOUND);
-        columns.set(COMPLETE_STAMP, row, NO_WATERMARK);
-        columns.set(DURABLE_COMPLETE_STAMP, row, NO_WATERMARK);
+        columns.set(COMPLETE_HLC_TIME, row, NO_WATERMARK);
+        columns.set(DURABLE_COMPLETE_HLC_TIME, row, NO_WATERMARK);
         total.distrustWrites();
         transitionTo(ReplicaState.REBUILD_DISCARDING);
     }
 
     public void finishDiscard() {
         columns.set(IS_NEW_MEMBER, row, 0);
-        transitionTo(getPhase() == Phase.FILLING ? ReplicaState.FILL_SNAPSHOT : ReplicaState.REBUILD_SNAPSHOT);
+        transitionTo(
+                getPhase() == Phase.BOOTSTRAPPING ? ReplicaState.BOOTSTRAP_SNAPSHOT : ReplicaState.REBUILD_SNAPSHOT);
     }
 
-    /** Records that the copy has everything that a source had which was complete up to sourceCompleteStamp. */
-    public void finishPull(long sourceCompleteStamp) {
+    /** Records that the copy has everything that a source had which was complete up to sourceCompleteHlcTime. */
+    public void finishPull(long sourceCompleteHlcTime) {
         if (getStep() != Step.ROUNDS) {
-            transitionTo(getPhase() == Phase.FILLING ? ReplicaState.FILL_ROUNDS : ReplicaState.REBUILD_ROUNDS);
+            transitionTo(
+                    getPhase() == Phase.BOOTSTRAPPING ? ReplicaState.BOOTSTRAP_ROUNDS : ReplicaState.REBUILD_ROUNDS);
         }
-        columns.raise(COMPLETE_STAMP, row, sourceCompleteStamp);
+        columns.raise(COMPLETE_HLC_TIME, row, sourceCompleteHlcTime);
         links.forEach(this::inheritWatermark);
     }
 
     /** Lets the copy count toward quorums whenever newIsProofValid returns true. */
-    public void markVouched(BooleanSupplier newIsProofValid) {
-        transitionTo(ReplicaState.VOUCHED);
+    public void markProvisional(BooleanSupplier newIsProofValid) {
+        transitionTo(ReplicaState.PROVISIONAL);
         isProofValid = newIsProofValid;
     }
 
@@ -158,8 +160,8 @@ public final class RangeReplica {
     }
 
     /** Records that the sources of the move have been pulled. */
-    public void finishFill() {
-        checkInvariant(getPhase() == Phase.FILLING, "only a filling copy finishes a fill");
+    public void finishBootstrap() {
+        checkInvariant(getPhase() == Phase.BOOTSTRAPPING, "only a filling copy finishes a fill");
         transitionTo(ReplicaState.READY);
     }
 
@@ -175,8 +177,8 @@ public final class RangeReplica {
         columns.set(IS_NEW_MEMBER, row, 0);
         makeReady(random);
         if (!wasWhole) {
-            links.forEach(link -> columns.raise(COMPLETE_STAMP, row, link.getReportedWatermark()));
-            columns.raise(COMPLETE_STAMP, row, getWatermark());
+            links.forEach(link -> columns.raise(COMPLETE_HLC_TIME, row, link.getReportedWatermark()));
+            columns.raise(COMPLETE_HLC_TIME, row, getWatermark());
         }
     }
 
@@ -190,10 +192,10 @@ public final class RangeReplica {
 
     /** Replaces the admission's state with that in a row of stored columns, before the replica is used. */
     void restore(long[][] stored, int storedRow) {
-        for (int column : new int[] {IS_NEW_MEMBER, DISCARD_BOUND, COMPLETE_STAMP, WATERMARK}) {
+        for (int column : new int[] {IS_NEW_MEMBER, DISCARD_BOUND, COMPLETE_HLC_TIME, WATERMARK}) {
             columns.set(column, row, stored[column][storedRow]);
         }
-        columns.set(DURABLE_COMPLETE_STAMP, row, getCompleteStamp());
+        columns.set(DURABLE_COMPLETE_HLC_TIME, row, getCompleteHlcTime());
         columns.set(DURABLE_WATERMARK, row, getWatermark());
         mayHoldAtoms = true;
         rebuildCause = "a rebuild was interrupted by a restart";
@@ -222,10 +224,10 @@ public final class RangeReplica {
         columns.set(PHASE, row, next.getPhase().code);
         columns.set(STEP, row, next.getStep().code);
         checkInvariant(
-                getDurableCompleteStamp() <= getCompleteStamp() && getDurableWatermark() <= getWatermark(),
+                getDurableCompleteHlcTime() <= getCompleteHlcTime() && getDurableWatermark() <= getWatermark(),
                 "a durable stamp is not above the stamp itself");
         checkInvariant(
-                isDiscarding() ? getCompleteStamp() == NO_WATERMARK : !isNewMember(),
+                isDiscarding() ? getCompleteHlcTime() == NO_WATERMARK : !isNewMember(),
                 "before its discard a copy is not complete, and after it no new member");
     }
 
@@ -258,19 +260,19 @@ public final class RangeReplica {
     }
 
     /**
-     * Returns whether the shard's seal is known to be at or above every replica's completeStamp. That of an old disk is
-     * not, and no peer would pull a write that it admitted between the two.
+     * Returns whether the shard's closed timestamp is known to be at or above every replica's completeHlcTime. That of
+     * an old disk is not, and no peer would pull a write that it admitted between the two.
      */
-    public boolean hasSafeSeal() {
-        return hasSafeSeal || isReady() || isVouched();
+    public boolean hasSafeClosedTimestamp() {
+        return hasSafeClosedTimestamp || isReady() || isProvisional();
     }
 
-    private boolean isVouched() {
-        return state == ReplicaState.VOUCHED && isProofValid.getAsBoolean();
+    private boolean isProvisional() {
+        return state == ReplicaState.PROVISIONAL && isProofValid.getAsBoolean();
     }
 
-    public void markSealSafe() {
-        hasSafeSeal = true;
+    public void markClosedTimestampSafe() {
+        hasSafeClosedTimestamp = true;
     }
 
     public boolean isRetired() {
@@ -279,10 +281,10 @@ public final class RangeReplica {
 
     public ReadReadiness getReadReadiness() {
         return switch (state) {
-            case READY, FILL_SNAPSHOT, FILL_ROUNDS -> ReadReadiness.READY;
-            case VOUCHED -> isVouched() ? ReadReadiness.VOUCHED : ReadReadiness.NOT_READY;
+            case READY, BOOTSTRAP_SNAPSHOT, BOOTSTRAP_ROUNDS -> ReadReadiness.READY;
+            case PROVISIONAL -> isProvisional() ? ReadReadiness.PROVISIONAL : ReadReadiness.NOT_READY;
             // A read repair could find the atoms that its read saw gone, and report success without them.
-            case FILL_DISCARDING -> mayHoldAtoms ? ReadReadiness.NOT_READY : ReadReadiness.READY;
+            case BOOTSTRAP_DISCARDING -> mayHoldAtoms ? ReadReadiness.NOT_READY : ReadReadiness.READY;
             case UNCONFIRMED -> ReadReadiness.NOT_READY;
             case REBUILD_DISCARDING, REBUILD_SNAPSHOT, REBUILD_ROUNDS -> ReadReadiness.NOT_READY;
         };
@@ -293,12 +295,12 @@ public final class RangeReplica {
             return 0;
         }
         int flags = SourceFlags.PULLABLE;
-        if (getPhase() != Phase.REBUILDING && (isReady() || isCheckedByAllWitnesses())) {
+        if (getPhase() != Phase.REBUILDING && (isReady() || isCheckedByAllObservers())) {
             flags |= SourceFlags.INTACT;
         }
         if (getPhase() == Phase.WHOLE) {
             flags |= SourceFlags.WHOLE;
-            flags |= isReady() || isVouched() ? SourceFlags.READABLE : 0;
+            flags |= isReady() || isProvisional() ? SourceFlags.READABLE : 0;
             flags |= isReady() ? SourceFlags.CONFIRMED : 0;
         }
         return flags;
@@ -362,15 +364,15 @@ public final class RangeReplica {
     }
 
     /** Returns one link per other member. The list is never modified. */
-    public List<Link> getLinks() {
+    public List<ReplicaLink> getLinks() {
         return links;
     }
 
-    /** Forgets all pairwise progress, so that the next round in either direction scans from completeStamp. */
-    void resetLinks(List<Peer> peers, RandomGenerator random) {
-        links.forEach(Link::retire);
-        var newLinks = new ArrayList<Link>(peers.size());
-        peers.forEach(peer -> newLinks.add(new Link(this, peer, random.nextLong())));
+    /** Forgets all pairwise progress, so that the next round in either direction scans from completeHlcTime. */
+    void resetLinks(List<PeerShard> peers, RandomGenerator random) {
+        links.forEach(ReplicaLink::retire);
+        var newLinks = new ArrayList<ReplicaLink>(peers.size());
+        peers.forEach(peer -> newLinks.add(new ReplicaLink(this, peer, random.nextLong())));
         links = List.copyOf(newLinks);
         imports.markAllStale();
         total.replaceSalt(random);
@@ -378,7 +380,7 @@ public final class RangeReplica {
 
     public int countReachablePeers() {
         int count = 0;
-        for (Link link : links) {
+        for (ReplicaLink link : links) {
             count += link.peer.isReachable() ? 1 : 0;
         }
         return count;
@@ -386,7 +388,7 @@ public final class RangeReplica {
 
     /** Returns whether every peer that is not declared dead has checked the disk and durably recorded this start. */
     public boolean isStartRecordedByAllPeers() {
-        for (Link link : links) {
+        for (ReplicaLink link : links) {
             if (!link.peer.hasRecordedStart() && !link.peer.isDeclaredDead()) {
                 return false;
             }
@@ -394,8 +396,8 @@ public final class RangeReplica {
         return true;
     }
 
-    private boolean isCheckedByAllWitnesses() {
-        for (Link link : links) {
+    private boolean isCheckedByAllObservers() {
+        for (ReplicaLink link : links) {
             if (!link.peer.hasCheckedDisk() && !link.peer.isDeclaredDead()) {
                 return false;
             }
@@ -405,7 +407,10 @@ public final class RangeReplica {
 
     // The discard.
 
-    /** Returns whether the peers have never pulled from this member, so that its discard must reach their seal. */
+    /**
+     * Returns whether the peers have never pulled from this member, so that its discard must reach their closed
+     * timestamp.
+     */
     public boolean isNewMember() {
         return columns.get(IS_NEW_MEMBER, row) != 0;
     }
@@ -428,9 +433,9 @@ public final class RangeReplica {
         return columns.get(DISCARD_BOUND, row);
     }
 
-    public void raiseDiscardBound(long stamp) {
+    public void raiseDiscardBound(long hlcTime) {
         checkInvariant(isDiscarding() && !isBusy, "the bound is fixed once the discard has started");
-        columns.raise(DISCARD_BOUND, row, stamp);
+        columns.raise(DISCARD_BOUND, row, hlcTime);
     }
 
     public boolean mayHoldAtoms() {
@@ -441,58 +446,58 @@ public final class RangeReplica {
         mayHoldAtoms = true;
     }
 
-    // Stamps.
+    // HLC times.
 
     /** This copy has every atom that any replica admitted at or below the result, or one that supersedes it. */
-    public long getCompleteStamp() {
-        return columns.get(COMPLETE_STAMP, row);
+    public long getCompleteHlcTime() {
+        return columns.get(COMPLETE_HLC_TIME, row);
     }
 
-    /** Returns the minimum of all replicas' durable completeStamp. */
+    /** Returns the minimum of all replicas' durable completeHlcTime. */
     public long getWatermark() {
         return columns.get(WATERMARK, row);
     }
 
-    public long getDurableCompleteStamp() {
-        return columns.get(DURABLE_COMPLETE_STAMP, row);
+    public long getDurableCompleteHlcTime() {
+        return columns.get(DURABLE_COMPLETE_HLC_TIME, row);
     }
 
     public long getDurableWatermark() {
         return columns.get(DURABLE_WATERMARK, row);
     }
 
-    /** Adopts a peer's watermark, up to which a rebuild must discard. */
-    public void raiseWatermark(long stamp) {
-        columns.raise(WATERMARK, row, stamp);
+    /** Accepts a peer's watermark, up to which a rebuild must discard. */
+    public void raiseWatermark(long hlcTime) {
+        columns.raise(WATERMARK, row, hlcTime);
     }
 
     /**
-     * Adopts the peer's reported watermark after a snapshot, which carries its source's purges. The copy's own watermark
-     * stands still while a replica is down, and must reveal it if that replica returns with an older disk.
+     * Accepts the peer's reported watermark after a snapshot, which carries its source's purges. The copy's own
+     * watermark stands still while a replica is down, and must reveal it if that replica returns with an older disk.
      */
-    public void inheritWatermark(Link link) {
-        long stamp = Math.min(link.getReportedWatermark(), getCompleteStamp());
-        if (getPhase() != Phase.WHOLE && stamp > getWatermark()) {
-            raiseWatermark(stamp);
+    public void inheritWatermark(ReplicaLink link) {
+        long hlcTime = Math.min(link.getReportedWatermark(), getCompleteHlcTime());
+        if (getPhase() != Phase.WHOLE && hlcTime > getWatermark()) {
+            raiseWatermark(hlcTime);
             // The peer may have reached it under longer grace periods, so it permits no purge here.
-            raisePurgeFence(stamp + 1);
+            raisePurgeFence(hlcTime + 1);
         }
     }
 
-    /** Raises completeStamp and the watermark as far as the links allow. */
-    public void advanceWatermarks(long durableSeal) {
+    /** Raises completeHlcTime and the watermark as far as the links allow. */
+    public void advanceWatermarks(long durableClosedTimestamp) {
         if (getStep() != Step.ROUNDS) {
             return;
         }
-        long minSyncedStamp = durableSeal;
-        long minCompleteStamp = getDurableCompleteStamp();
+        long minSyncedHlcTime = durableClosedTimestamp;
+        long minCompleteHlcTime = getDurableCompleteHlcTime();
         for (int index = 0; index < links.size(); index++) {
-            Link link = links.get(index);
-            minSyncedStamp = Math.min(minSyncedStamp, link.getCompleteStampLimit());
-            minCompleteStamp = Math.min(minCompleteStamp, link.getReportedCompleteStamp());
+            ReplicaLink link = links.get(index);
+            minSyncedHlcTime = Math.min(minSyncedHlcTime, link.getCompleteHlcTimeLimit());
+            minCompleteHlcTime = Math.min(minCompleteHlcTime, link.getReportedCompleteHlcTime());
         }
-        columns.raise(COMPLETE_STAMP, row, minSyncedStamp);
-        columns.raise(WATERMARK, row, minCompleteStamp);
+        columns.raise(COMPLETE_HLC_TIME, row, minSyncedHlcTime);
+        columns.raise(WATERMARK, row, minCompleteHlcTime);
     }
 
     /**
@@ -500,22 +505,22 @@ public final class RangeReplica {
      * watermark can exceed it only if this copy has lost data.
      */
     public long getMaxSourceWatermark() {
-        return getStep() == Step.ROUNDS ? getCompleteStamp() : getDiscardBound();
+        return getStep() == Step.ROUNDS ? getCompleteHlcTime() : getDiscardBound();
     }
 
-    /** Returns whether every link is further behind than stamp, as when this replica was the one away. */
-    public boolean lagsBehindAllPeers(long stamp) {
-        for (Link link : links) {
-            if (link.getProgressStamp() >= stamp) {
+    /** Returns whether every link is further behind than HLC time, as when this replica was the one away. */
+    public boolean lagsBehindAllPeers(long hlcTime) {
+        for (ReplicaLink link : links) {
+            if (link.getProgressHlcTime() >= hlcTime) {
                 return false;
             }
         }
         return !links.isEmpty();
     }
 
-    /** Makes purging wait until the watermark has passed stamp. */
-    public void raisePurgeFence(long stamp) {
-        columns.raise(PURGE_FENCE_STAMP, row, stamp);
+    /** Makes purging wait until the watermark has passed HLC time. */
+    public void raisePurgeFence(long hlcTime) {
+        columns.raise(PURGE_FENCE_HLC_TIME, row, hlcTime);
     }
 
     /** Keeps purging at the present watermark until {@link #unpinWatermark} is called with the result. */
@@ -552,7 +557,7 @@ public final class RangeReplica {
         links.forEach(link -> link.setTotalOffset(0));
     }
 
-    /** Makes every peer scan this copy again, from its own completeStamp. */
+    /** Makes every peer scan this copy again, from its own completeHlcTime. */
     private void invalidatePeerProgress(RandomGenerator random) {
         total.replaceSalt(random);
         links.forEach(link -> link.replaceImportToken(random.nextLong()));
@@ -561,6 +566,6 @@ public final class RangeReplica {
     @Override
     public String toString() {
         return "replica of keyspaceId=" + keyspace.keyspaceId + ", range=" + range + " in " + state
-                + " with completeStamp=" + getCompleteStamp() + ", watermark=" + getWatermark();
+                + " with completeStamp=" + getCompleteHlcTime() + ", watermark=" + getWatermark();
     }
 }

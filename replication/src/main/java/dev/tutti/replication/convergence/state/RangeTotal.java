@@ -3,8 +3,8 @@ package dev.tutti.replication.convergence.state;
 import java.util.random.RandomGenerator;
 
 /**
- * One copy's view of its {@link WriteSums}: the total that rounds compare, and the stamps at which an equal total proves
- * equal data. Confined to the shard's event loop.
+ * One copy's view of its {@link WriteSums}: the total that rounds compare, and the HLC times at which an equal total
+ * proves equal data. Confined to the shard's event loop.
  */
 public final class RangeTotal {
     private final WriteSums sums;
@@ -13,8 +13,8 @@ public final class RangeTotal {
     /** Added to the sum. */
     private long salt;
 
-    /** The copy may have lost writes that the sum counts up to this stamp. */
-    private long minTrustedStamp;
+    /** The copy may have lost writes that the sum counts up to this HLC time. */
+    private long minTrustedHlcTime;
 
     RangeTotal(WriteSums sums, int slot) {
         this.sums = sums;
@@ -23,13 +23,13 @@ public final class RangeTotal {
         distrustWrites();
     }
 
-    public long getValue(long stamp) {
-        return salt + sums.getTotal(slot, stamp);
+    public long getValue(long hlcTime) {
+        return salt + sums.getTotal(slot, hlcTime);
     }
 
-    /** Returns whether a pull up to stamp lets rounds advance its link from there by comparing totals. */
-    public boolean canCompareFrom(long stamp) {
-        return stamp >= minTrustedStamp && sums.hasTotalAt(stamp);
+    /** Returns whether a pull up to HLC time lets rounds advance its link from there by comparing totals. */
+    public boolean canCompareFrom(long hlcTime) {
+        return hlcTime >= minTrustedHlcTime && sums.hasTotalAt(hlcTime);
     }
 
     /** Makes the total differ from what every peer expects, so that they pull. */
@@ -43,9 +43,9 @@ public final class RangeTotal {
 
     /**
      * Records that the writes admitted so far may be lost, although the total counts them. A peer that admits one of
-     * them after a pull would have an equal total, so only pulls can advance a link past their stamps.
+     * them after a pull would have an equal total, so only pulls can advance a link past their HLC times.
      */
     void distrustWrites() {
-        minTrustedStamp = sums.getLastWriteStamp(slot);
+        minTrustedHlcTime = sums.getLastWriteHlcTime(slot);
     }
 }

@@ -16,14 +16,14 @@ final class ReplicaColumns {
     static final int STEP = 3;
     static final int IS_NEW_MEMBER = 4;
     static final int DISCARD_BOUND = 5;
-    static final int COMPLETE_STAMP = 6;
+    static final int COMPLETE_HLC_TIME = 6;
     static final int WATERMARK = 7;
     static final int STORED_COLUMN_COUNT = 8;
 
-    static final int DURABLE_COMPLETE_STAMP = 8;
+    static final int DURABLE_COMPLETE_HLC_TIME = 8;
     static final int DURABLE_WATERMARK = 9;
-    /** Purging waits until the watermark has passed this stamp. */
-    static final int PURGE_FENCE_STAMP = 10;
+    /** Purging waits until the watermark has passed this HLC time. */
+    static final int PURGE_FENCE_HLC_TIME = 10;
     /** The watermark at the start of the oldest running transfer into the copy, or {@link Long#MAX_VALUE}. */
     static final int PINNED_WATERMARK = 11;
     /** Whether the replica waits for something that no event announces. */

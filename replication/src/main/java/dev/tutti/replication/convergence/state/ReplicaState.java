@@ -8,9 +8,9 @@ import java.util.List;
  * What a copy of a range may be used for, and what it waits for. {@link RangeReplica} checks every transition.
  *
  * <pre>
- * Kept its data:    UNCONFIRMED ──► VOUCHED ──────────────────────────────────► READY
+ * Kept its data:    UNCONFIRMED ──► PROVISIONAL ──────────────────────────────────► READY
  *                        └────────────────────────────────────────────────────► READY
- * New in a move:    FILL_DISCARDING ─────► FILL_SNAPSHOT ─────► FILL_ROUNDS ────► READY
+ * New in a move:    BOOTSTRAP_DISCARDING ─────► BOOTSTRAP_SNAPSHOT ─────► BOOTSTRAP_ROUNDS ────► READY
  * Has lost data:    REBUILD_DISCARDING ──► REBUILD_SNAPSHOT ──► REBUILD_ROUNDS ─► READY
  * </pre>
  *
@@ -18,14 +18,16 @@ import java.util.List;
  * rebuild to READY.
  */
 public enum ReplicaState {
-    /** Restarted, and its disk may be an old copy. It acknowledges writes once it has a safe seal. */
+    /** Restarted, and its disk may be an old copy. It acknowledges writes once it has a safe closed timestamp. */
     UNCONFIRMED(Phase.WHOLE, Step.ROUNDS),
-    /** Restarted with a proof of its disk, which may be withdrawn for a while; see {@link ReadReadiness#VOUCHED}. */
-    VOUCHED(Phase.WHOLE, Step.ROUNDS),
+    /**
+     * Restarted with a proof of its disk, which may be withdrawn for a while; see {@link ReadReadiness#PROVISIONAL}.
+     */
+    PROVISIONAL(Phase.WHOLE, Step.ROUNDS),
     READY(Phase.WHOLE, Step.ROUNDS),
-    FILL_DISCARDING(Phase.FILLING, Step.DISCARD),
-    FILL_SNAPSHOT(Phase.FILLING, Step.SNAPSHOT),
-    FILL_ROUNDS(Phase.FILLING, Step.ROUNDS),
+    BOOTSTRAP_DISCARDING(Phase.BOOTSTRAPPING, Step.DISCARD),
+    BOOTSTRAP_SNAPSHOT(Phase.BOOTSTRAPPING, Step.SNAPSHOT),
+    BOOTSTRAP_ROUNDS(Phase.BOOTSTRAPPING, Step.ROUNDS),
     REBUILD_DISCARDING(Phase.REBUILDING, Step.DISCARD),
     REBUILD_SNAPSHOT(Phase.REBUILDING, Step.SNAPSHOT),
     REBUILD_ROUNDS(Phase.REBUILDING, Step.ROUNDS);
@@ -34,7 +36,7 @@ public enum ReplicaState {
     public enum Phase {
         WHOLE(0),
         /** New in a move. It votes, because joint quorums do not rely on it. */
-        FILLING(1),
+        BOOTSTRAPPING(1),
         /** Has lost data. It does not vote. */
         REBUILDING(2);
 
@@ -102,11 +104,11 @@ public enum ReplicaState {
     boolean canTransitionTo(ReplicaState next) {
         return next == REBUILD_DISCARDING
                 || switch (this) {
-                    case UNCONFIRMED -> next == VOUCHED || next == READY;
-                    case VOUCHED, FILL_ROUNDS, REBUILD_ROUNDS -> next == READY;
+                    case UNCONFIRMED -> next == PROVISIONAL || next == READY;
+                    case PROVISIONAL, BOOTSTRAP_ROUNDS, REBUILD_ROUNDS -> next == READY;
                     case READY -> false;
-                    case FILL_DISCARDING -> next == FILL_SNAPSHOT;
-                    case FILL_SNAPSHOT -> next == FILL_ROUNDS;
+                    case BOOTSTRAP_DISCARDING -> next == BOOTSTRAP_SNAPSHOT;
+                    case BOOTSTRAP_SNAPSHOT -> next == BOOTSTRAP_ROUNDS;
                     case REBUILD_DISCARDING -> next == REBUILD_SNAPSHOT || next == READY;
                     case REBUILD_SNAPSHOT -> next == REBUILD_ROUNDS || next == READY;
                 };

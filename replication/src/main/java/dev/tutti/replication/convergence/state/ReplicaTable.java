@@ -42,10 +42,10 @@ public final class ReplicaTable {
     private final int shardCount;
     private final int[] ranges;
     private final long bootNanos;
-    private final Map<Endpoint, Peer> peers = new LinkedHashMap<>();
+    private final Map<Endpoint, PeerShard> peers = new LinkedHashMap<>();
 
     /** The same peers by their identity, which outlasts a change of address. */
-    private final Map<DiskShard, Peer> peersByDisk = new HashMap<>();
+    private final Map<DiskShard, PeerShard> peersByDisk = new HashMap<>();
 
     private @Nullable KeyspaceReplicas[] keyspacesById = new KeyspaceReplicas[0];
     private List<KeyspaceReplicas> keyspaces = List.of();
@@ -53,8 +53,8 @@ public final class ReplicaTable {
     private final ReplicaQueue changedReplicas = new ReplicaQueue();
     private final RestartTracker restarts;
 
-    /** The replicas that {@link #update} has found filling although the metadata has them filled. */
-    private final Set<RangeReplica> lostFills = new HashSet<>();
+    /** The replicas that {@link #update} has found bootstrapping although the metadata has them bootstrapped. */
+    private final Set<RangeReplica> lostBootstraps = new HashSet<>();
 
     private long changeCount;
     private long incarnation;
@@ -101,7 +101,7 @@ public final class ReplicaTable {
         return restarts;
     }
 
-    /** Returns whether the disk may have lost an epoch that this shard had adopted; see {@link RollbackDetector}. */
+    /** Returns whether the disk may have lost an epoch that this shard had applied; see {@link RollbackDetector}. */
     public boolean isEpochUnconfirmed() {
         return isEpochUnconfirmed;
     }
@@ -116,7 +116,7 @@ public final class ReplicaTable {
     }
 
     /**
-     * Returns whether the replica must neither become whole nor derive its completeStamp from its links, because they
+     * Returns whether the replica must neither become whole nor derive its completeHlcTime from its links, because they
      * may omit a member of a later replica set.
      */
     public boolean isAwaitingEpochConfirmation(RangeReplica replica) {
@@ -127,7 +127,7 @@ public final class ReplicaTable {
         return changedReplicas;
     }
 
-    /** Returns a number that rises whenever a link is replaced or a durable stamp is raised. */
+    /** Returns a number that rises whenever a link is replaced or a durable HLC time is raised. */
     public long getChangeCount() {
         return changeCount;
     }
@@ -142,15 +142,15 @@ public final class ReplicaTable {
                 .sum();
     }
 
-    /** Returns whether any replica holds requests back until a round has started its fill. */
-    public boolean hasUnstartedFill() {
-        return countReplicas(state -> state == ReplicaState.FILL_DISCARDING) > 0;
+    /** Returns whether any replica holds requests back until a round has started its bootstrap. */
+    public boolean hasUnstartedBootstrap() {
+        return countReplicas(state -> state == ReplicaState.BOOTSTRAP_DISCARDING) > 0;
     }
 
     /** Returns the most ranges in one page of a round or one step of bookkeeping. */
     public int getStepRangeCount() {
-        return hasUnstartedFill()
-                ? context.settings().getFillStartRangeCount()
+        return hasUnstartedBootstrap()
+                ? context.settings().getBootstrapStartRangeCount()
                 : context.settings().getStepRangeCount(replicas.size());
     }
 
@@ -179,9 +179,9 @@ public final class ReplicaTable {
 
     /** Returns the link to a peer for a range named by {@link RangeReplica#getId}. */
     @Nullable
-    public Link getLink(long replicaId, Endpoint endpoint) {
+    public ReplicaLink getLink(long replicaId, Endpoint endpoint) {
         RangeReplica replica = getReplica((int) (replicaId >> Integer.SIZE), (int) replicaId);
-        for (Link link : replica == null ? List.<Link>of() : replica.getLinks()) {
+        for (ReplicaLink link : replica == null ? List.<ReplicaLink>of() : replica.getLinks()) {
             if (link.peer.endpoint.equals(endpoint)) {
                 return link;
             }
@@ -198,28 +198,28 @@ public final class ReplicaTable {
         return replicas;
     }
 
-    public Collection<Peer> getPeers() {
+    public Collection<PeerShard> getPeers() {
         return peers.values();
     }
 
     @Nullable
-    public Peer getPeer(Endpoint endpoint) {
+    public PeerShard getPeer(Endpoint endpoint) {
         return peers.get(endpoint);
     }
 
     /** Returns the peer at whichever address this shard's epoch has it. */
     @Nullable
-    public Peer getPeerByDisk(long peerDiskId, int shard) {
+    public PeerShard getPeerByDisk(long peerDiskId, int shard) {
         return peersByDisk.get(new DiskShard(peerDiskId, shard));
     }
 
     /**
-     * Adopts the current metadata.
+     * Applies the current metadata.
      *
      * @param restorer applies persisted state to the replicas of a keyspace that is new to this table
      * @return whether a replica was added, removed or changed its version
      */
-    public boolean update(long durableSeal, Consumer<KeyspaceReplicas> restorer) {
+    public boolean update(long durableClosedTimestamp, Consumer<KeyspaceReplicas> restorer) {
         ClusterMetadata metadata = context.getMetadata();
         boolean hasChanged = false;
         for (KeyspaceReplicas keyspace : keyspaces) {
@@ -234,12 +234,12 @@ public final class ReplicaTable {
             KeyspaceReplicas keyspace = getKeyspace(definition.id());
             boolean isNew = keyspace == null;
             if (keyspace == null) {
-                keyspace = addKeyspace(definition.id(), durableSeal);
+                keyspace = addKeyspace(definition.id(), durableClosedTimestamp);
             }
             hasChanged |= updateKeyspace(keyspace, definition);
             if (isNew) {
                 restorer.accept(keyspace);
-                keyspace.getReplicas().forEach(this::checkFill);
+                keyspace.getReplicas().forEach(this::checkBootstrap);
                 keyspace.getReplicas().stream()
                         .filter(RangeReplica::isReady)
                         .forEach(RangeReplica::markEmptySinceCreation);
@@ -253,12 +253,12 @@ public final class ReplicaTable {
                     .toList();
             indexLinks();
         }
-        if (!lostFills.isEmpty()) {
-            startRebuild(lostFills::contains, "the disk was rolled back: it lacks a fill that it had reported");
-            lostFills.clear();
+        if (!lostBootstraps.isEmpty()) {
+            startRebuild(lostBootstraps::contains, "the disk was rolled back: it lacks a fill that it had reported");
+            lostBootstraps.clear();
             hasChanged = true;
         }
-        for (Peer peer : peers.values()) {
+        for (PeerShard peer : peers.values()) {
             peer.setDeclaredDead(metadata.requireNode(peer.nodeId).state() == NodeState.REMOVING);
         }
         return hasChanged;
@@ -283,13 +283,13 @@ public final class ReplicaTable {
         return selected.size();
     }
 
-    private KeyspaceReplicas addKeyspace(int keyspaceId, long durableSeal) {
+    private KeyspaceReplicas addKeyspace(int keyspaceId, long durableClosedTimestamp) {
         var keyspace = new KeyspaceReplicas(
                 keyspaceId,
                 context.transfer().rangeCount(),
                 shardCount,
                 context.settings().getTickMicros(),
-                durableSeal);
+                durableClosedTimestamp);
         keyspacesById = Arrays.copyOf(keyspacesById, Math.max(keyspacesById.length, keyspaceId + 1));
         keyspacesById[keyspaceId] = keyspace;
         return keyspace;
@@ -311,7 +311,7 @@ public final class ReplicaTable {
             long admissionEpoch = isMember ? replicaSet.getAdmissionEpoch(nodeId) : -1;
             RangeReplica replica = keyspace.getReplica(range);
             if (replica != null && replica.getAdmissionEpoch() == admissionEpoch) {
-                hasNewVersion |= adoptReplicaSet(replica, replicaSet);
+                hasNewVersion |= applyReplicaSet(replica, replicaSet);
                 continue;
             }
             if (replica != null) {
@@ -337,10 +337,10 @@ public final class ReplicaTable {
     }
 
     /** Returns whether the version has changed. */
-    private boolean adoptReplicaSet(RangeReplica replica, ReplicaSet replicaSet) {
+    private boolean applyReplicaSet(RangeReplica replica, ReplicaSet replicaSet) {
         boolean isNewVersion = replica.getReplicaSet().version() != replicaSet.version();
         replica.setReplicaSet(replicaSet);
-        checkFill(replica);
+        checkBootstrap(replica);
         changedReplicas.add(replica);
         if (isNewVersion) {
             resetLinks(replica);
@@ -348,27 +348,29 @@ public final class ReplicaTable {
         return isNewVersion;
     }
 
-    /** A replica logs the end of its fill before it reports it. Quorums rely on it from then on. */
-    private void checkFill(RangeReplica replica) {
-        if (replica.getPhase() == Phase.FILLING && !isAwaitingFill(replica.getReplicaSet())) {
-            lostFills.add(replica);
+    /** A replica logs the end of its bootstrap before it reports it. Quorums rely on it from then on. */
+    private void checkBootstrap(RangeReplica replica) {
+        if (replica.getPhase() == Phase.BOOTSTRAPPING && !isAwaitingBootstrap(replica.getReplicaSet())) {
+            lostBootstraps.add(replica);
         }
     }
 
-    private boolean isAwaitingFill(ReplicaSet replicaSet) {
-        return replicaSet.isUnfilled(nodeId) && !replicaSet.isCurrent(nodeId);
+    private boolean isAwaitingBootstrap(ReplicaSet replicaSet) {
+        return replicaSet.needsBootstrap(nodeId) && !replicaSet.isCurrent(nodeId);
     }
 
-    /** A replacement that is new in a move has lost what its predecessor acknowledged, but the fill restores it. */
+    /**
+     * A replacement that is new in a move has lost what its predecessor acknowledged, but the bootstrap restores it.
+     */
     private ReplicaState chooseNewMemberState(ReplicaSet replicaSet) {
-        return isAwaitingFill(replicaSet) ? ReplicaState.FILL_DISCARDING : ReplicaState.REBUILD_DISCARDING;
+        return isAwaitingBootstrap(replicaSet) ? ReplicaState.BOOTSTRAP_DISCARDING : ReplicaState.REBUILD_DISCARDING;
     }
 
     private void resetLinks(RangeReplica replica) {
-        var rangePeers = new ArrayList<Peer>();
+        var rangePeers = new ArrayList<PeerShard>();
         for (int memberId : replica.getReplicaSet().members()) {
             if (memberId != nodeId) {
-                Peer peer = getOrAddPeer(memberId, replica.range);
+                PeerShard peer = getOrAddPeer(memberId, replica.range);
                 // The peer's last round may have found this shard at the earlier version.
                 peer.requestRoundInBothDirections();
                 rangePeers.add(peer);
@@ -378,17 +380,18 @@ public final class ReplicaTable {
         changedReplicas.add(replica);
     }
 
-    private Peer getOrAddPeer(int memberId, int range) {
+    private PeerShard getOrAddPeer(int memberId, int range) {
         Endpoint endpoint = context.getMetadata().getEndpoint(memberId, range);
         long peerDiskId = context.getMetadata().requireNode(memberId).diskId();
-        Peer peer = peers.get(endpoint);
+        PeerShard peer = peers.get(endpoint);
         if (peer == null || peer.diskId != peerDiskId) {
-            peer = new Peer(endpoint, memberId, peerDiskId, restarts, context.getNowNanos());
+            peer = new PeerShard(endpoint, memberId, peerDiskId, restarts, context.getNowNanos());
             peers.put(endpoint, peer);
-            Peer atFormerAddress = peersByDisk.put(new DiskShard(peerDiskId, endpoint.shard()), peer);
-            Witness witness = atFormerAddress == null ? null : atFormerAddress.getWitness();
-            if (witness != null) {
-                peer.replaceWitness(witness);
+            PeerShard atFormerAddress = peersByDisk.put(new DiskShard(peerDiskId, endpoint.shard()), peer);
+            ObservedLogPosition observedPosition =
+                    atFormerAddress == null ? null : atFormerAddress.getObservedPosition();
+            if (observedPosition != null) {
+                peer.replaceObservedPosition(observedPosition);
             }
         }
         return peer;

@@ -2,7 +2,7 @@ package dev.tutti.replication.convergence.state;
 
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.replication.convergence.state.StateStore.KeyspaceState;
-import dev.tutti.replication.convergence.state.StateStore.Witnesses;
+import dev.tutti.replication.convergence.state.StateStore.ObservedLogPositions;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -44,15 +44,15 @@ public final class ReshardedState {
         return values;
     }
 
-    public void adoptReplicas(BitSet ranges) {
+    public void importReplicas(BitSet ranges) {
         oldStates.stream()
                 .flatMap(state -> state.keySet().stream())
                 .filter(name -> name.startsWith(StateStore.KEYSPACE_PREFIX))
                 .distinct()
-                .forEach(name -> adoptKeyspace(StateStore.createKey(StateStore.parseKeyspaceId(name)), ranges));
+                .forEach(name -> importKeyspace(StateStore.createKey(StateStore.parseKeyspaceId(name)), ranges));
     }
 
-    private void adoptKeyspace(StateStore.Key<KeyspaceState> key, BitSet ranges) {
+    private void importKeyspace(StateStore.Key<KeyspaceState> key, BitSet ranges) {
         List<KeyspaceState> keyspaces = listRecords(key);
         var obsoleteRanges = new BitSet();
         keyspaces.forEach(keyspace -> obsoleteRanges.or(BitSet.valueOf(keyspace.obsoleteRanges())));
@@ -66,12 +66,14 @@ public final class ReshardedState {
                         encodeSorted(rows, ReplicaColumns.STORED_COLUMN_COUNT), obsoleteRanges.toByteArray()));
     }
 
-    /** The latest witness of a peer sorts last, and so replaces the others when they are restored. */
-    public void adoptWitnesses() {
-        Stream<long[]> rows = listRecords(StateStore.WITNESSES).stream()
-                .flatMap(witnesses -> Stream.ofNullable(witnesses.rows()))
-                .flatMap(encoded -> decodeRows(encoded, StateStore.WITNESS_COLUMN_COUNT));
-        putRecord(StateStore.WITNESSES, new Witnesses(encodeSorted(rows, StateStore.WITNESS_COLUMN_COUNT)));
+    /** The latest observed log position of a peer sorts last, and so replaces the others when they are restored. */
+    public void importObservedPositions() {
+        Stream<long[]> rows = listRecords(StateStore.OBSERVED_POSITIONS).stream()
+                .flatMap(observedPositions -> Stream.ofNullable(observedPositions.rows()))
+                .flatMap(encoded -> decodeRows(encoded, StateStore.OBSERVED_POSITION_COLUMN_COUNT));
+        putRecord(
+                StateStore.OBSERVED_POSITIONS,
+                new ObservedLogPositions(encodeSorted(rows, StateStore.OBSERVED_POSITION_COLUMN_COUNT)));
     }
 
     private static Stream<long[]> decodeRows(byte[] encoded, int columnCount) {

@@ -1,11 +1,11 @@
 package dev.tutti.replication.convergence.state;
 
 /**
- * Tells which pair watermarks may be combined into a completeStamp. Confined to the shard's event loop.
+ * Tells which pair watermarks may be combined into a completeHlcTime. Confined to the shard's event loop.
  *
- * <p>A replica that restarts from an old disk admits writes above the seal of one peer, which can be below a pair
- * watermark that a third replica still has from before the restart. That peer saw the restart before it sealed any
- * further, and its token says so. The third replica then counts only the exchanges that it begins afterwards.
+ * <p>A replica that restarts from an old disk admits writes above the closed timestamp of one peer, which can be below
+ * a pair watermark that a third replica still has from before the restart. That peer saw the restart before it closed
+ * any further, and its token says so. The third replica then counts only the exchanges that it begins afterwards.
  */
 public final class RestartTracker {
     private long token;

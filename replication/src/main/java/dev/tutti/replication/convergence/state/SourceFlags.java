@@ -5,10 +5,10 @@ public final class SourceFlags {
     /** It holds no obsolete atom, so its rows may be pulled. */
     public static final int PULLABLE = 1;
 
-    /** It has lost nothing that it admitted, as far as every peer's witness shows. */
+    /** It has lost nothing that it admitted, as far as every peer's observed log position shows. */
     public static final int INTACT = 1 << 1;
 
-    /** It is neither filling nor rebuilding, so it can supply a snapshot. */
+    /** It is neither bootstrapping nor rebuilding, so it can supply a snapshot. */
     public static final int WHOLE = 1 << 2;
 
     /** It is whole and answers reads, at least when a quorum needs it. */
@@ -18,8 +18,8 @@ public final class SourceFlags {
     public static final int CONFIRMED = 1 << 4;
 
     /**
-     * It is filling, or waits for the snapshot of a rebuild. The absence of {@link #WHOLE} does not show that: a whole
-     * replica may report no bit for a while, and a link has none before its first round.
+     * It is bootstrapping, or waits for the snapshot of a rebuild. The absence of {@link #WHOLE} does not show that: a
+     * whole replica may report no bit for a while, and a link has none before its first round.
      */
     public static final int NO_SOURCE = 1 << 5;
 

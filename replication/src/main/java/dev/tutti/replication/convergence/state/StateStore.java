@@ -30,15 +30,18 @@ public final class StateStore {
         }
     }
 
-    /** @param rows see {@link #describeWitness}; null in data directory version 1, whose witnesses are ignored */
-    record Witnesses(byte @Nullable [] rows) {}
+    /**
+     * @param rows see {@link #describeObservedPosition}; null in data directory version 1, whose observed log positions
+     *     are ignored
+     */
+    record ObservedLogPositions(byte @Nullable [] rows) {}
 
     /** @param replicas the stored {@link ReplicaColumns}, encoded by {@link ColumnCodec} */
     record KeyspaceState(byte[] replicas, byte[] obsoleteRanges) {}
 
-    static final Key<Witnesses> WITNESSES = new Key<>("witnesses", Witnesses.class);
+    static final Key<ObservedLogPositions> OBSERVED_POSITIONS = new Key<>("witnesses", ObservedLogPositions.class);
     static final String KEYSPACE_PREFIX = "convergence/keyspace/";
-    static final int WITNESS_COLUMN_COUNT = 6;
+    static final int OBSERVED_POSITION_COLUMN_COUNT = 6;
 
     private final StorageEngine storage;
 
@@ -58,14 +61,14 @@ public final class StateStore {
         return storage.putState(key.getStorageKey(), Cbor.encode(value));
     }
 
-    public void restoreWitnesses(ReplicaTable table) {
-        loadRecord(WITNESSES).map(Witnesses::rows).ifPresent(rows -> {
-            long[][] columns = ColumnCodec.decode(rows, WITNESS_COLUMN_COUNT);
+    public void restoreObservedPositions(ReplicaTable table) {
+        loadRecord(OBSERVED_POSITIONS).map(ObservedLogPositions::rows).ifPresent(rows -> {
+            long[][] columns = ColumnCodec.decode(rows, OBSERVED_POSITION_COLUMN_COUNT);
             for (int row = 0; row < columns[0].length; row++) {
-                for (Peer peer : table.getPeers()) {
+                for (PeerShard peer : table.getPeers()) {
                     if (peer.diskId == columns[0][row] && peer.endpoint.shard() == columns[1][row]) {
-                        peer.replaceWitness(
-                                new Witness(columns[2][row], columns[3][row], columns[4][row], columns[5][row]));
+                        peer.replaceObservedPosition(new ObservedLogPosition(
+                                columns[2][row], columns[3][row], columns[4][row], columns[5][row]));
                     }
                 }
             }
@@ -78,8 +81,8 @@ public final class StateStore {
     }
 
     /**
-     * Logs the state of all replicas and witnesses now. When it is durable, the replicas' durable stamps are raised and
-     * the future completes.
+     * Logs the state of all replicas and observed log positions now. When it is durable, the replicas' durable HLC
+     * times are raised and the future completes.
      */
     public CompletableFuture<Void> saveReplicas(ReplicaTable table) {
         var puts = new ArrayList<CompletableFuture<Void>>();
@@ -93,9 +96,9 @@ public final class StateStore {
         for (KeyspaceReplicas keyspace : table.getKeyspaces()) {
             var state = new KeyspaceState(keyspace.encodeReplicas(), keyspace.obsoleteRanges.toByteArray());
             puts.add(putIfChanged(createKey(keyspace.keyspaceId), state));
-            publications.add(keyspace.captureStamps());
+            publications.add(keyspace.captureHlcTimes());
         }
-        puts.add(saveWitnesses(table));
+        puts.add(saveObservedPositions(table));
         puts.add(storage.awaitDurable());
         return Futures.collect(puts).thenRun(() -> {
             publications.forEach(Runnable::run);
@@ -103,22 +106,24 @@ public final class StateStore {
         });
     }
 
-    public CompletableFuture<Void> saveWitnesses(ReplicaTable table) {
-        List<Peer> peers = table.getPeers().stream()
-                .filter(peer -> peer.getWitness() != null)
+    public CompletableFuture<Void> saveObservedPositions(ReplicaTable table) {
+        List<PeerShard> peers = table.getPeers().stream()
+                .filter(peer -> peer.getObservedPosition() != null)
                 .toList();
         return putIfChanged(
-                WITNESSES, new Witnesses(ColumnCodec.encode(peers, WITNESS_COLUMN_COUNT, StateStore::describeWitness)));
+                OBSERVED_POSITIONS,
+                new ObservedLogPositions(ColumnCodec.encode(
+                        peers, OBSERVED_POSITION_COLUMN_COUNT, StateStore::describeObservedPosition)));
     }
 
-    private static void describeWitness(Peer peer, long[] values) {
-        Witness witness = Objects.requireNonNull(peer.getWitness());
+    private static void describeObservedPosition(PeerShard peer, long[] values) {
+        ObservedLogPosition observedPosition = Objects.requireNonNull(peer.getObservedPosition());
         values[0] = peer.diskId;
         values[1] = peer.endpoint.shard();
-        values[2] = witness.bootNumber();
-        values[3] = witness.bootId();
-        values[4] = witness.position();
-        values[5] = witness.uptimeMillis();
+        values[2] = observedPosition.bootNumber();
+        values[3] = observedPosition.bootId();
+        values[4] = observedPosition.position();
+        values[5] = observedPosition.uptimeMillis();
     }
 
     static int parseKeyspaceId(String storageKey) {

@@ -11,43 +11,47 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the hashes of the writes that a shard has admitted to one keyspace since it started, per range and up to any
- * recent seal. Two replicas admitted the same writes between two seals exactly if their totals grew by the same
- * amount. Memory is bounded by a fixed number of buckets, and by the writes that a stalled log holds. Confined to the shard's event loop.
+ * recent closed timestamp. Two replicas admitted the same writes between two closed timestamps exactly if their totals
+ * grew by the same amount. Memory is bounded by a fixed number of buckets, and by the writes that a stalled log holds.
+ * Confined to the shard's event loop.
  */
 public final class WriteSums {
     private static final int OPEN_BUCKET_COUNT = 64;
-    private static final int MAX_SEALED_BUCKET_COUNT = 24;
+    private static final int MAX_CLOSED_BUCKET_COUNT = 24;
 
-    private record Bucket(long endStamp, long[] sums) {}
+    private record Bucket(long endHlcTime, long[] sums) {}
 
     private final long bucketMicros;
     private final long[] totals;
-    /** Indexed by bucket number modulo the length. Bucket b holds the stamps in ((b - 1) * width, b * width]. */
+    /** Indexed by bucket number modulo the length. Bucket b holds the HLC times in ((b - 1) * width, b * width]. */
     private final long[] @Nullable [] openBuckets = new long[OPEN_BUCKET_COUNT][];
 
-    /** The sums by slot of the buckets beyond the open ones. Empty unless the seal stalls or is about to jump. */
+    /**
+     * The sums by slot of the buckets beyond the open ones. Empty unless the closed timestamp stalls or is about to
+     * jump.
+     */
     private final NavigableMap<Long, Map<Integer, Long>> overflowBuckets = new TreeMap<>();
 
-    /** The latest sealed buckets that are not empty, newest first. */
-    private final Deque<Bucket> sealedBuckets = new ArrayDeque<>();
+    /** The latest closed buckets that are not empty, newest first. */
+    private final Deque<Bucket> closedBuckets = new ArrayDeque<>();
 
-    private long lastSealedBucket;
-    private long minAvailableStamp;
+    private long lastClosedBucket;
+    private long minAvailableHlcTime;
 
-    WriteSums(int slotCount, long bucketMicros, long seal) {
+    WriteSums(int slotCount, long bucketMicros, long closedTimestamp) {
         this.bucketMicros = bucketMicros;
         totals = new long[slotCount];
-        lastSealedBucket = seal / bucketMicros;
-        minAvailableStamp = seal;
+        lastClosedBucket = closedTimestamp / bucketMicros;
+        minAvailableHlcTime = closedTimestamp;
     }
 
     /**
-     * No total below stamp may count the write. It can follow that seal in the log, so a pull would report the total
-     * with a scan that lacks the write.
+     * No total below HLC time may count the write. It can follow that closed timestamp in the log, so a pull would
+     * report the total with a scan that lacks the write.
      */
-    public void add(int slot, long stamp, long hash) {
-        long bucket = Math.max(Math.ceilDiv(stamp, bucketMicros), lastSealedBucket + 1);
-        if (bucket > lastSealedBucket + OPEN_BUCKET_COUNT) {
+    public void add(int slot, long hlcTime, long hash) {
+        long bucket = Math.max(Math.ceilDiv(hlcTime, bucketMicros), lastClosedBucket + 1);
+        if (bucket > lastClosedBucket + OPEN_BUCKET_COUNT) {
             overflowBuckets.computeIfAbsent(bucket, _ -> new HashMap<>()).merge(slot, hash, Long::sum);
             return;
         }
@@ -60,41 +64,46 @@ public final class WriteSums {
         sums[slot] += hash;
     }
 
-    /** Adds the buckets up to seal to the totals. No write at or below seal may be admitted afterwards. */
-    public void seal(long seal) {
-        long sealBucket = seal / bucketMicros;
-        while (!overflowBuckets.isEmpty() && overflowBuckets.firstKey() <= sealBucket + OPEN_BUCKET_COUNT) {
+    /**
+     * Adds the buckets up to closed timestamp to the totals. No write at or below closed timestamp may be admitted
+     * afterwards.
+     */
+    public void closeUpTo(long closedTimestamp) {
+        long closeBucket = closedTimestamp / bucketMicros;
+        while (!overflowBuckets.isEmpty() && overflowBuckets.firstKey() <= closeBucket + OPEN_BUCKET_COUNT) {
             var overflow = Objects.requireNonNull(overflowBuckets.pollFirstEntry());
             long bucket = overflow.getKey();
             // This opens the bucket.
-            sealOpenBuckets(bucket - OPEN_BUCKET_COUNT);
+            closeOpenBuckets(bucket - OPEN_BUCKET_COUNT);
             overflow.getValue().forEach((slot, sum) -> add(slot, bucket * bucketMicros, sum));
         }
-        sealOpenBuckets(sealBucket);
+        closeOpenBuckets(closeBucket);
     }
 
-    private void sealOpenBuckets(long sealBucket) {
-        long lastBucket = Math.min(sealBucket, lastSealedBucket + OPEN_BUCKET_COUNT);
-        for (long bucket = lastSealedBucket + 1; bucket <= lastBucket; bucket++) {
+    private void closeOpenBuckets(long closeBucket) {
+        long lastBucket = Math.min(closeBucket, lastClosedBucket + OPEN_BUCKET_COUNT);
+        for (long bucket = lastClosedBucket + 1; bucket <= lastBucket; bucket++) {
             int index = (int) (bucket % OPEN_BUCKET_COUNT);
             long[] sums = openBuckets[index];
             if (sums != null) {
                 openBuckets[index] = null;
-                addSealedBucket(new Bucket(bucket * bucketMicros, sums));
+                addClosedBucket(new Bucket(bucket * bucketMicros, sums));
             }
         }
-        lastSealedBucket = Math.max(lastSealedBucket, sealBucket);
+        lastClosedBucket = Math.max(lastClosedBucket, closeBucket);
     }
 
-    /** Returns whether {@link #getTotal} can still tell the writes up to stamp from later ones. */
-    public boolean hasTotalAt(long stamp) {
-        return stamp >= minAvailableStamp && stamp % bucketMicros == 0 && stamp / bucketMicros <= lastSealedBucket;
+    /** Returns whether {@link #getTotal} can still tell the writes up to HLC time from later ones. */
+    public boolean hasTotalAt(long hlcTime) {
+        return hlcTime >= minAvailableHlcTime
+                && hlcTime % bucketMicros == 0
+                && hlcTime / bucketMicros <= lastClosedBucket;
     }
 
-    long getTotal(int slot, long stamp) {
+    long getTotal(int slot, long hlcTime) {
         long total = totals[slot];
-        for (Bucket bucket : sealedBuckets) {
-            if (bucket.endStamp() <= stamp) {
+        for (Bucket bucket : closedBuckets) {
+            if (bucket.endHlcTime() <= hlcTime) {
                 break;
             }
             total -= bucket.sums()[slot];
@@ -102,34 +111,34 @@ public final class WriteSums {
         return total;
     }
 
-    /** Returns the least stamp whose total counts every write to slot so far. */
-    long getLastWriteStamp(int slot) {
+    /** Returns the least HLC time whose total counts every write to slot so far. */
+    long getLastWriteHlcTime(int slot) {
         for (var overflow : overflowBuckets.descendingMap().entrySet()) {
             if (overflow.getValue().containsKey(slot)) {
                 return overflow.getKey() * bucketMicros;
             }
         }
-        for (long bucket = lastSealedBucket + OPEN_BUCKET_COUNT; bucket > lastSealedBucket; bucket--) {
+        for (long bucket = lastClosedBucket + OPEN_BUCKET_COUNT; bucket > lastClosedBucket; bucket--) {
             long[] sums = openBuckets[(int) (bucket % OPEN_BUCKET_COUNT)];
             if (sums != null && sums[slot] != 0) {
                 return bucket * bucketMicros;
             }
         }
-        for (Bucket bucket : sealedBuckets) {
+        for (Bucket bucket : closedBuckets) {
             if (bucket.sums()[slot] != 0) {
-                return bucket.endStamp();
+                return bucket.endHlcTime();
             }
         }
-        return minAvailableStamp;
+        return minAvailableHlcTime;
     }
 
-    private void addSealedBucket(Bucket bucket) {
+    private void addClosedBucket(Bucket bucket) {
         for (int slot = 0; slot < totals.length; slot++) {
             totals[slot] += bucket.sums()[slot];
         }
-        sealedBuckets.addFirst(bucket);
-        if (sealedBuckets.size() > MAX_SEALED_BUCKET_COUNT) {
-            minAvailableStamp = sealedBuckets.removeLast().endStamp();
+        closedBuckets.addFirst(bucket);
+        if (closedBuckets.size() > MAX_CLOSED_BUCKET_COUNT) {
+            minAvailableHlcTime = closedBuckets.removeLast().endHlcTime();
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.tutti.replication.convergence.pull;
 
-import static dev.tutti.replication.convergence.TestShard.sealAndCompare;
+import static dev.tutti.replication.convergence.TestShard.closeAndCompare;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -28,7 +28,7 @@ class PullTest {
 
     PullTest() {
         source.admitWrite(write);
-        sealAndCompare(receiver, source);
+        closeAndCompare(receiver, source);
     }
 
     @Test
@@ -37,7 +37,7 @@ class PullTest {
         var scheduler = new PullScheduler(
                 receiver.context,
                 receiver.pullFactory,
-                receiver.sealer,
+                receiver.closedTimestampPublisher,
                 receiver.purgeRules,
                 () -> completion.complete(true));
         // Otherwise the receiver counts as having been away, and lets the source pull first.
@@ -50,17 +50,18 @@ class PullTest {
             scheduler.startNextPull(true);
             return completion;
         });
-        sealAndCompare(receiver, source);
+        closeAndCompare(receiver, source);
 
         assertThat(scheduler.getPulledRangeCount()).isOne();
         assertThat(receiver.readRows(write.key())).isEqualTo(write.rows());
         assertThat(receiver.table.getReplicas()).noneMatch(RangeReplica::hasPendingWork);
-        assertThat(receiver.getLink(RANGE).getSyncedStamp()).isEqualTo(source.sealer.getDurableSeal());
+        assertThat(receiver.getLink(RANGE).getSyncedHlcTime())
+                .isEqualTo(source.closedTimestampPublisher.getDurableClosedTimestamp());
     }
 
     @Test
-    void takesNothingAtOrBelowCompleteStamp() {
-        receiver.getReplica(RANGE).finishPull(write.computeTimes().maxStamp());
+    void takesNothingAtOrBelowCompleteHlcTime() {
+        receiver.getReplica(RANGE).finishPull(write.computeTimes().maxHlcTime());
 
         pullRange(_ -> {});
 
@@ -96,7 +97,7 @@ class PullTest {
 
     @Test
     void offersNothingToReceiverThatLacksTable() {
-        source.adoptChange(new SchemaChange.TruncateTable(TestShard.KEYSPACE, TestShard.TABLE));
+        source.applyChangeAndEpoch(new SchemaChange.TruncateTable(TestShard.KEYSPACE, TestShard.TABLE));
 
         requireRefusal(_ -> {}, "lacks a table of the source");
     }
@@ -108,7 +109,10 @@ class PullTest {
 
     private void pullRange(Consumer<PullResponse> openListener) {
         receiver.call(() -> receiver.pullFactory
-                .createRangePull(List.of(receiver.getLink(RANGE)), Purpose.REPAIR, receiver.sealer.getDurableSeal())
+                .createRangePull(
+                        List.of(receiver.getLink(RANGE)),
+                        Purpose.REPAIR,
+                        receiver.closedTimestampPublisher.getDurableClosedTimestamp())
                 .run(openListener));
     }
 }

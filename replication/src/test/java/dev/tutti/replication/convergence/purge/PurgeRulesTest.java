@@ -49,7 +49,7 @@ class PurgeRulesTest {
     }
 
     @Test
-    void pausesAfterGracePeriodIsLoweredUntilWatermarkPassesEveryAdoption() {
+    void pausesAfterGracePeriodIsLoweredUntilWatermarkPassesEveryEpochApplication() {
         advanceWatermark();
         changeGracePeriod(1);
         assertThat(getHorizon()).isEqualTo(RetentionPolicy.NONE);
@@ -63,12 +63,12 @@ class PurgeRulesTest {
 
     @Test
     void keepsTimestampFloorAfterGracePeriodIsRaised() {
-        shard.call(shard.sealer::advance);
-        long expectedFloor = shard.sealer.getSeal() - GRACE_MICROS;
+        shard.call(shard.closedTimestampPublisher::advance);
+        long expectedFloor = shard.closedTimestampPublisher.getClosedTimestamp() - GRACE_MICROS;
 
         changeGracePeriod(3_600);
         simulation.runFor(Duration.ofSeconds(1));
-        shard.call(shard.sealer::advance);
+        shard.call(shard.closedTimestampPublisher::advance);
 
         assertThat(shard.purgeRules.getTimestampFloor(tableId)).isEqualTo(expectedFloor);
     }
@@ -93,13 +93,14 @@ class PurgeRulesTest {
     /** Lets a second pass, makes the present the durable watermark, and returns that. */
     private long advanceWatermark() {
         simulation.runFor(Duration.ofSeconds(1));
-        replica.raiseWatermark(shard.context.sealClock().getMicros());
+        replica.raiseWatermark(shard.context.closedTimestampClock().getMicros());
         shard.saveReplicas();
         return replica.getDurableWatermark();
     }
 
     private void changeGracePeriod(int seconds) {
-        shard.adoptChange(new SchemaChange.AlterTableOptions(TestShard.KEYSPACE, TestShard.TABLE, seconds, null, null));
+        shard.applyChangeAndEpoch(
+                new SchemaChange.AlterTableOptions(TestShard.KEYSPACE, TestShard.TABLE, seconds, null, null));
     }
 
     private long getHorizon() {

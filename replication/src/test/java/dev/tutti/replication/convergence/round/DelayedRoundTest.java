@@ -17,32 +17,33 @@ class DelayedRoundTest {
         var simulation = new Simulation(1);
         var peer = new TestShard(simulation, 2, StartKind.JOINED);
         var local = new TestShard(simulation, 1, StartKind.FOUNDED);
-        TestShard.sealAndCompare(local, peer);
-        long syncedStamp = local.getLink(1).getSyncedStamp();
+        TestShard.closeAndCompare(local, peer);
+        long syncedHlcTime = local.getLink(1).getSyncedHlcTime();
         peer.admitWrite(peer.createWrite(1));
         simulation.runFor(Duration.ofSeconds(1));
-        peer.call(peer.sealer::advance);
-        local.call(local.sealer::advance);
+        peer.call(peer.closedTimestampPublisher::advance);
+        local.call(local.closedTimestampPublisher::advance);
         simulation.getNetwork().setDropFilter(message -> {
             if (message.getRpcMethod().equals("round.totals")) {
-                sealLaterWrites(peer);
+                closeLaterWrites(peer);
             }
             return false;
         });
 
         local.runRound();
 
-        assertThat(local.getLink(1).getSyncedStamp()).isEqualTo(syncedStamp);
+        assertThat(local.getLink(1).getSyncedHlcTime()).isEqualTo(syncedHlcTime);
         assertThat(local.getLink(1).needsPull()).isTrue();
     }
 
     /** Does to the sums what the writes during a pause of the other shard do. */
-    private static void sealLaterWrites(TestShard shard) {
+    private static void closeLaterWrites(TestShard shard) {
         WriteSums sums = shard.getReplica(0).keyspace.sums;
         for (int count = 1; count <= LATER_BUCKET_COUNT; count++) {
-            long stamp = shard.sealer.getSeal() + count * TestShard.SETTINGS.getTickMicros();
-            sums.add(0, stamp, 1);
-            sums.seal(stamp);
+            long hlcTime =
+                    shard.closedTimestampPublisher.getClosedTimestamp() + count * TestShard.SETTINGS.getTickMicros();
+            sums.add(0, hlcTime, 1);
+            sums.closeUpTo(hlcTime);
         }
     }
 }

@@ -1,6 +1,6 @@
 package dev.tutti.replication.convergence.round;
 
-import static dev.tutti.replication.convergence.TestShard.sealAndCompare;
+import static dev.tutti.replication.convergence.TestShard.closeAndCompare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.StartKind;
@@ -9,9 +9,9 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.TestShard;
+import dev.tutti.replication.convergence.state.ObservedLogPosition;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
-import dev.tutti.replication.convergence.state.Witness;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +30,12 @@ class RoundTest {
         local.admitWrite(write);
         peer.admitWrite(write);
 
-        sealAndCompare(local, peer);
+        closeAndCompare(local, peer);
 
         assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasPendingWork);
-        assertThat(local.getLink(1).getSyncedStamp())
-                .isBetween(write.computeTimes().maxStamp(), peer.sealer.getDurableSeal());
+        assertThat(local.getLink(1).getSyncedHlcTime())
+                .isBetween(
+                        write.computeTimes().maxHlcTime(), peer.closedTimestampPublisher.getDurableClosedTimestamp());
         assertThat(peer.context.transfer().counters().getScannedBytes()).isZero();
     }
 
@@ -43,34 +44,35 @@ class RoundTest {
         TestShard local = startLocal(StartKind.FOUNDED);
         peer.admitWrite(peer.createWrite(1));
 
-        sealAndCompare(local, peer);
+        closeAndCompare(local, peer);
 
         assertThat(local.table.getReplicas())
                 .filteredOn(RangeReplica::hasPendingWork)
                 .containsExactly(local.getReplica(1));
-        assertThat(local.getLink(1).getSyncedStamp()).isEqualTo(Convergence.NO_WATERMARK);
-        assertThat(local.getLink(2).getSyncedStamp()).isPositive();
+        assertThat(local.getLink(1).getSyncedHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
+        assertThat(local.getLink(2).getSyncedHlcTime()).isPositive();
     }
 
     @Test
-    void ignoresCompleteStampOfPeerWithAnotherSchema() {
+    void ignoresCompleteHlcTimeOfPeerWithAnotherSchema() {
         TestShard local = startLocal(StartKind.FOUNDED);
-        sealAndCompare(local, peer);
+        closeAndCompare(local, peer);
         peer.advanceWatermarks();
         local.runRound();
-        assertThat(local.getLink(0).getReportedCompleteStamp()).isPositive();
+        assertThat(local.getLink(0).getReportedCompleteHlcTime()).isPositive();
 
-        local.adoptChange(new SchemaChange.AlterTableOptions(TestShard.KEYSPACE, TestShard.TABLE, 1, null, null));
+        local.applyChangeAndEpoch(
+                new SchemaChange.AlterTableOptions(TestShard.KEYSPACE, TestShard.TABLE, 1, null, null));
         local.runRound();
 
-        assertThat(local.getLink(0).getReportedCompleteStamp()).isEqualTo(Convergence.NO_WATERMARK);
+        assertThat(local.getLink(0).getReportedCompleteHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
     }
 
     @Test
     void rebuildsRangeThatWatermarkOfPeerHasOvertaken() {
         TestShard local = startLocal(StartKind.FOUNDED);
-        sealAndCompare(local, peer);
-        long watermark = peer.sealer.getDurableSeal();
+        closeAndCompare(local, peer);
+        long watermark = peer.closedTimestampPublisher.getDurableClosedTimestamp();
         peer.getReplica(3).raiseWatermark(watermark);
         peer.saveReplicas();
 
@@ -83,48 +85,51 @@ class RoundTest {
     }
 
     @Test
-    void adoptsSealOfPeerAfterRestartOnlyOnceEpochIsConfirmed() {
+    void acceptsClosedTimestampOfPeerAfterRestartOnlyOnceEpochIsConfirmed() {
         var local = new TestShard(simulation, 1, StartKind.RESTARTED, true);
         simulation.runFor(Duration.ofSeconds(1));
-        peer.call(peer.sealer::advance);
+        peer.call(peer.closedTimestampPublisher::advance);
         local.runRound();
         local.runRound();
-        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeSeal);
+        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeClosedTimestamp);
 
         local.confirmEpoch();
         local.runRound();
 
-        assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeSeal);
-        assertThat(local.sealer.getSeal()).isPositive().isEqualTo(peer.sealer.getSeal());
+        assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeClosedTimestamp);
+        assertThat(local.closedTimestampPublisher.getClosedTimestamp())
+                .isPositive()
+                .isEqualTo(peer.closedTimestampPublisher.getClosedTimestamp());
     }
 
     @Test
     void admitsWritesAfterRestartOnlyOncePeerHasLoggedTheStart() {
         TestShard local = startLocal(StartKind.RESTARTED);
         simulation.runFor(Duration.ofSeconds(1));
-        peer.call(peer.sealer::advance);
+        peer.call(peer.closedTimestampPublisher::advance);
         local.confirmEpoch();
         local.runRound();
         local.runRound();
-        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeSeal);
+        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeClosedTimestamp);
 
         peer.process.stallDisk(Duration.ofSeconds(5).toNanos());
         peer.runRound();
         local.runRound();
-        assertThat(peer.getLink(0).peer.getWitness()).isNotNull();
-        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeSeal);
+        assertThat(peer.getLink(0).peer.getObservedPosition()).isNotNull();
+        assertThat(local.table.getReplicas()).noneMatch(RangeReplica::hasSafeClosedTimestamp);
 
         simulation.runFor(Duration.ofSeconds(6));
         local.runRound();
-        assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeSeal);
+        assertThat(local.table.getReplicas()).allMatch(RangeReplica::hasSafeClosedTimestamp);
     }
 
     @Test
-    void refusesSealThatIsAheadOfLocalClock() {
-        long seal = peer.context.sealClock().getMicros();
+    void refusesClosedTimestampThatIsAheadOfLocalClock() {
+        long closedTimestamp = peer.context.closedTimestampClock().getMicros();
 
-        assertThat(peer.sealer.adoptPeerSeal(seal)).isFalse();
-        assertThat(peer.sealer.getSeal()).isLessThan(seal);
+        assertThat(peer.closedTimestampPublisher.acceptPeerClosedTimestamp(closedTimestamp))
+                .isFalse();
+        assertThat(peer.closedTimestampPublisher.getClosedTimestamp()).isLessThan(closedTimestamp);
     }
 
     @Test
@@ -143,22 +148,22 @@ class RoundTest {
     }
 
     @Test
-    void keepsWitnessOfPeerThatChangesItsAddress() {
+    void keepsObservedPositionOfPeerThatChangesItsAddress() {
         TestShard local = startLocal(StartKind.FOUNDED);
         local.runRound();
-        Witness expected = local.getLink(0).peer.getWitness();
+        ObservedLogPosition expected = local.getLink(0).peer.getObservedPosition();
 
-        local.adoptChange(createRelocation(2));
+        local.applyChangeAndEpoch(createRelocation(2));
 
         assertThat(local.getLink(0).peer.endpoint.address()).isEqualTo(NEW_ADDRESS);
-        assertThat(local.getLink(0).peer.getWitness()).isNotNull().isEqualTo(expected);
+        assertThat(local.getLink(0).peer.getObservedPosition()).isNotNull().isEqualTo(expected);
     }
 
     @Test
-    void detectsRollbackByWitnessOfPeerThatHasDiskAtAnotherAddress() {
+    void detectsRollbackByObservedPositionOfPeerThatHasDiskAtAnotherAddress() {
         TestShard local = startLocal(StartKind.RESTARTED);
-        peer.adoptChange(createRelocation(1));
-        peer.getLink(0).peer.replaceWitness(new Witness(1, 7, 0, 0));
+        peer.applyChangeAndEpoch(createRelocation(1));
+        peer.getLink(0).peer.replaceObservedPosition(new ObservedLogPosition(1, 7, 0, 0));
 
         local.runRound();
 
@@ -168,11 +173,11 @@ class RoundTest {
     @Test
     void refusesRoundForAnotherDiskAtItsAddress() {
         TestShard local = startLocal(StartKind.FOUNDED);
-        local.adoptChange(new RingChange.Replace(2, new RingChange.Candidate("10.0.0.2", "rack2", 1, 3)));
+        local.applyChangeAndEpoch(new RingChange.Replace(2, new RingChange.Candidate("10.0.0.2", "rack2", 1, 3)));
 
         local.runRound();
 
-        assertThat(local.getLink(0).peer.getWitness()).isNull();
+        assertThat(local.getLink(0).peer.getObservedPosition()).isNull();
         assertThat(local.getLink(0).peer.getLastFailure()).contains("diskId=2");
     }
 

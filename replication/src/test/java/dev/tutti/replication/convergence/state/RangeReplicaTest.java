@@ -29,7 +29,7 @@ class RangeReplicaTest {
         syncLinks(replica, 100, 100);
 
         replica.startRebuild("damage", 0);
-        assertThat(replica.getCompleteStamp()).isEqualTo(Convergence.NO_WATERMARK);
+        assertThat(replica.getCompleteHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
         assertThat(replica.getSourceFlags()).isZero();
         assertThat(keyspace.isReady(RANGE)).isFalse();
 
@@ -40,21 +40,21 @@ class RangeReplicaTest {
 
         replica.markConfirmed(random);
         assertThat(keyspace.isReady(RANGE)).isTrue();
-        assertThat(replica.getCompleteStamp()).isEqualTo(80);
+        assertThat(replica.getCompleteHlcTime()).isEqualTo(80);
     }
 
     @Test
     void refusesTransitionsThatSkipStep() {
-        RangeReplica filling = admit(keyspace, 1, ReplicaState.FILL_DISCARDING);
+        RangeReplica bootstrapping = admit(keyspace, 1, ReplicaState.BOOTSTRAP_DISCARDING);
         RangeReplica rebuilding = admit(keyspace, 2, ReplicaState.REBUILD_DISCARDING);
         RangeReplica ready = admit(keyspace, 3, ReplicaState.READY);
 
         assertThatIllegalStateException()
-                .isThrownBy(() -> filling.finishPull(1))
-                .withMessageContaining("range=1 in FILL_DISCARDING");
-        assertThatIllegalStateException().isThrownBy(filling::finishFill);
+                .isThrownBy(() -> bootstrapping.finishPull(1))
+                .withMessageContaining("range=1 in BOOTSTRAP_DISCARDING");
+        assertThatIllegalStateException().isThrownBy(bootstrapping::finishBootstrap);
         assertThatIllegalStateException().isThrownBy(() -> rebuilding.markConfirmed(random));
-        assertThatIllegalStateException().isThrownBy(() -> rebuilding.markVouched(() -> true));
+        assertThatIllegalStateException().isThrownBy(() -> rebuilding.markProvisional(() -> true));
         assertThatIllegalStateException().isThrownBy(ready::finishDiscard);
         assertThatIllegalStateException().isThrownBy(() -> ready.raiseDiscardBound(1));
     }
@@ -64,52 +64,52 @@ class RangeReplicaTest {
         RangeReplica replica = admit(keyspace, RANGE, ReplicaState.READY);
 
         syncLinks(replica, 100, 90);
-        assertThat(replica.getCompleteStamp()).isEqualTo(100);
+        assertThat(replica.getCompleteHlcTime()).isEqualTo(100);
         assertThat(replica.getWatermark()).isEqualTo(Convergence.NO_WATERMARK);
 
-        keyspace.captureStamps().run();
+        keyspace.captureHlcTimes().run();
         syncLinks(replica, 100, 90);
         assertThat(replica.getWatermark()).isEqualTo(90);
         assertThat(keyspace.getDurableWatermark(RANGE)).isEqualTo(Convergence.NO_WATERMARK);
 
-        keyspace.captureStamps().run();
+        keyspace.captureHlcTimes().run();
         assertThat(keyspace.getDurableWatermark(RANGE)).isEqualTo(90);
     }
 
     @Test
     void combinesNoPairWatermarkFromBeforeRestartThatAnotherPeerReports() {
         RangeReplica replica = admit(keyspace, RANGE, ReplicaState.READY);
-        Link earlier = replica.getLinks().getFirst();
-        Link later = replica.getLinks().getLast();
+        ReplicaLink earlier = replica.getLinks().getFirst();
+        ReplicaLink later = replica.getLinks().getLast();
         earlier.recordSync(100, SourceFlags.INTACT, restarts.getGeneration());
 
         later.peer.recordRestartToken(7);
         later.recordSync(100, SourceFlags.INTACT, restarts.getGeneration());
         replica.advanceWatermarks(Long.MAX_VALUE);
-        assertThat(replica.getCompleteStamp()).isEqualTo(Convergence.NO_WATERMARK);
+        assertThat(replica.getCompleteHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
 
         earlier.recordSync(60, SourceFlags.INTACT, restarts.getGeneration());
         replica.advanceWatermarks(Long.MAX_VALUE);
-        assertThat(replica.getCompleteStamp()).isEqualTo(60);
+        assertThat(replica.getCompleteHlcTime()).isEqualTo(60);
     }
 
     @Test
-    void publishesNoCompleteStampFromBeforeRebuild() {
+    void publishesNoCompleteHlcTimeFromBeforeRebuild() {
         RangeReplica replica = admit(keyspace, RANGE, ReplicaState.READY);
         syncLinks(replica, 100, 100);
-        Runnable publication = keyspace.captureStamps();
+        Runnable publication = keyspace.captureHlcTimes();
 
         replica.startRebuild("damage", 0);
         publication.run();
 
-        assertThat(replica.getDurableCompleteStamp()).isEqualTo(Convergence.NO_WATERMARK);
+        assertThat(replica.getDurableCompleteHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
     }
 
     @Test
     void keepsRetiredReplicaFromChangingItsSuccessor() {
         RangeReplica retired = admit(keyspace, RANGE, ReplicaState.REBUILD_DISCARDING);
         retired.retire(random);
-        RangeReplica successor = admit(keyspace, RANGE, ReplicaState.FILL_DISCARDING);
+        RangeReplica successor = admit(keyspace, RANGE, ReplicaState.BOOTSTRAP_DISCARDING);
 
         retired.overrideReadiness(random);
         retired.raiseWatermark(100);
@@ -120,7 +120,7 @@ class RangeReplicaTest {
     }
 
     @Test
-    void restartsUnconfirmedWithItsStampsAndTreatsOtherStoredRangesAsObsolete() {
+    void restartsUnconfirmedWithItsHlcTimesAndTreatsOtherStoredRangesAsObsolete() {
         syncLinks(admit(keyspace, RANGE, ReplicaState.READY), 100, 100);
         admit(keyspace, 7, ReplicaState.READY);
         KeyspaceReplicas restarted = createKeyspace();
@@ -129,15 +129,15 @@ class RangeReplicaTest {
         restarted.restoreReplicas(keyspace.encodeReplicas(), new BitSet());
 
         assertThat(replica.getState()).isEqualTo(ReplicaState.UNCONFIRMED);
-        assertThat(replica.getDurableCompleteStamp()).isEqualTo(100);
+        assertThat(replica.getDurableCompleteHlcTime()).isEqualTo(100);
         assertThat(restarted.obsoleteRanges.stream()).containsExactly(7);
     }
 
     @Test
     void restoresStatesFromCodesOfDataDirectoryVersion1() {
         assertThat(ReplicaState.restore(0, 2)).isEqualTo(ReplicaState.UNCONFIRMED);
-        assertThat(ReplicaState.restore(1, 0)).isEqualTo(ReplicaState.FILL_DISCARDING);
-        assertThat(ReplicaState.restore(1, 2)).isEqualTo(ReplicaState.FILL_ROUNDS);
+        assertThat(ReplicaState.restore(1, 0)).isEqualTo(ReplicaState.BOOTSTRAP_DISCARDING);
+        assertThat(ReplicaState.restore(1, 2)).isEqualTo(ReplicaState.BOOTSTRAP_ROUNDS);
         assertThat(ReplicaState.restore(2, 1)).isEqualTo(ReplicaState.REBUILD_SNAPSHOT);
         assertThatThrownBy(() -> ReplicaState.restore(3, 0)).isInstanceOf(MalformedDataException.class);
     }
@@ -165,14 +165,14 @@ class RangeReplicaTest {
         return replica;
     }
 
-    private Peer createPeer(int nodeId) {
-        return new Peer(new Endpoint("10.0.0." + nodeId, 0), nodeId, nodeId, restarts, 0);
+    private PeerShard createPeer(int nodeId) {
+        return new PeerShard(new Endpoint("10.0.0." + nodeId, 0), nodeId, nodeId, restarts, 0);
     }
 
-    private void syncLinks(RangeReplica replica, long syncedStamp, long reportedCompleteStamp) {
-        for (Link link : replica.getLinks()) {
-            link.recordSync(syncedStamp, SourceFlags.INTACT, restarts.getGeneration());
-            link.recordReport(SourceFlags.INTACT, reportedCompleteStamp, Convergence.NO_WATERMARK);
+    private void syncLinks(RangeReplica replica, long syncedHlcTime, long reportedCompleteHlcTime) {
+        for (ReplicaLink link : replica.getLinks()) {
+            link.recordSync(syncedHlcTime, SourceFlags.INTACT, restarts.getGeneration());
+            link.recordReport(SourceFlags.INTACT, reportedCompleteHlcTime, Convergence.NO_WATERMARK);
         }
         replica.advanceWatermarks(Long.MAX_VALUE);
     }

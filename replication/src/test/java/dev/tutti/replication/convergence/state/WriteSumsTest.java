@@ -10,12 +10,12 @@ class WriteSumsTest {
     private final WriteSums sums = new WriteSums(2, BUCKET_MICROS, 1_000);
 
     @Test
-    void countsWritesUpToAndIncludingStampPerSlot() {
+    void countsWritesUpToAndIncludingHlcTimePerSlot() {
         sums.add(0, 1_100, 1);
         sums.add(0, 1_101, 2);
         sums.add(1, 1_050, 4);
         sums.add(0, 1_201, 8);
-        sums.seal(1_200);
+        sums.closeUpTo(1_200);
 
         assertThat(sums.getTotal(0, 1_000)).isZero();
         assertThat(sums.getTotal(0, 1_100)).isEqualTo(1);
@@ -24,8 +24,8 @@ class WriteSumsTest {
     }
 
     @Test
-    void hasNoTotalAboveSealOrBetweenBuckets() {
-        sums.seal(1_200);
+    void hasNoTotalAboveClosedTimestampOrBetweenBuckets() {
+        sums.closeUpTo(1_200);
 
         assertThat(sums.hasTotalAt(1_200)).isTrue();
         assertThat(sums.hasTotalAt(1_150)).isFalse();
@@ -33,27 +33,27 @@ class WriteSumsTest {
     }
 
     @Test
-    void countsWriteFarAheadOfSealNoLaterThanItsStamp() {
+    void countsWriteFarAheadOfClosedTimestampNoLaterThanItsHlcTime() {
         sums.add(0, 1_000_000, 7);
-        sums.seal(1_000_000);
+        sums.closeUpTo(1_000_000);
 
         assertThat(sums.getTotal(0, 1_000_000)).isEqualTo(7);
     }
 
     @Test
-    void countsWriteBeyondOpenBucketsInNoTotalBelowItsStamp() {
+    void countsWriteBeyondOpenBucketsInNoTotalBelowItsHlcTime() {
         sums.add(0, 1_100, 1);
         sums.add(0, 50_050, 2);
         sums.add(1, 50_100, 4);
         sums.add(0, 90_000, 8);
-        assertThat(sums.getLastWriteStamp(0)).isEqualTo(90_000);
+        assertThat(sums.getLastWriteHlcTime(0)).isEqualTo(90_000);
 
-        sums.seal(50_000);
+        sums.closeUpTo(50_000);
         assertThat(sums.getTotal(0, 50_000)).isEqualTo(1);
         assertThat(sums.getTotal(1, 50_000)).isZero();
 
         sums.add(0, 50_100, 16);
-        sums.seal(100_000);
+        sums.closeUpTo(100_000);
         assertThat(sums.getTotal(0, 50_000)).isEqualTo(1);
         assertThat(sums.getTotal(0, 89_900)).isEqualTo(19);
         assertThat(sums.getTotal(0, 90_000)).isEqualTo(27);
@@ -62,9 +62,9 @@ class WriteSumsTest {
 
     @Test
     void forgetsOldBucketsButKeepsTheirSums() {
-        for (long stamp = 1_100; stamp <= 11_000; stamp += BUCKET_MICROS) {
-            sums.add(0, stamp, 1);
-            sums.seal(stamp);
+        for (long hlcTime = 1_100; hlcTime <= 11_000; hlcTime += BUCKET_MICROS) {
+            sums.add(0, hlcTime, 1);
+            sums.closeUpTo(hlcTime);
         }
 
         assertThat(sums.hasTotalAt(1_100)).isFalse();

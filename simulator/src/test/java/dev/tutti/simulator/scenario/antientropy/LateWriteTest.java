@@ -20,12 +20,15 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Writes that reach one replica just before it seals their stamp, so that the seal overtakes their sync. */
+/**
+ * Writes that reach one replica just before it closes their HLC time, so that the closed timestamp overtakes their
+ * sync.
+ */
 class LateWriteTest {
     private static final int KEY_COUNT = 24_000;
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(40);
     private static final long DISK_LATENCY_NANOS = 150_000_000;
-    /** The puller must have sealed a stamp before the receiver does. */
+    /** The puller must have closed an HLC time before the receiver does. */
     private static final long PULLER_CLOCK_OFFSET_MICROS = 350_000;
 
     private final Scenario scenario = new Scenario(1, 3, 2);
@@ -38,7 +41,7 @@ class LateWriteTest {
             scenario.cluster.getLayout().settings().convergence();
 
     @Test
-    void repairsEveryWriteThatOneReplicaAdmittedJustBeforeItsSeal() {
+    void repairsEveryWriteThatOneReplicaAdmittedJustBeforeItsClosedTimestamp() {
         List<PartitionKey> keys = IntStream.range(0, KEY_COUNT)
                 .mapToObj(scenario::createKey)
                 .filter(this::avoidsCoordinator)
@@ -57,7 +60,7 @@ class LateWriteTest {
         ReplicaInspector copies = scenario.inspectReplicas();
         assertThat(keys)
                 .anyMatch(key -> !copies.getLiveAtoms(key, puller.getNodeId()).isEmpty());
-        copies.requireIdenticalCopies();
+        copies.requireIdenticalReplicas();
     }
 
     private boolean avoidsCoordinator(PartitionKey key) {
@@ -68,7 +71,7 @@ class LateWriteTest {
                 .isMember(coordinator.getNodeId());
     }
 
-    /** Responses are dropped, or the coordinator would send a refused write again with a new stamp. */
+    /** Responses are dropped, or the coordinator would send a refused write again with a new HLC time. */
     private boolean intercept(Message message) {
         if (message.type() == MessageType.WRITE_REQUEST
                 && message.target().address().equals(receiver.getAddress())) {

@@ -35,7 +35,7 @@ class PurgeTest {
         scenario.cluster.getNodes().forEach(scenario::compact);
         assertThat(scenario.getCopy(third, key)).containsExactly(1);
         scenario.purge();
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     /** ScyllaDB 3560. */
@@ -49,7 +49,7 @@ class PurgeTest {
         scenario.compact(second);
         third.start();
         scenario.purge();
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     @Test
@@ -62,7 +62,7 @@ class PurgeTest {
         third.getMachine().getDisk().restore(image);
         third.start();
         scenario.converge();
-        scenario.requireAllCopies(key, 2);
+        scenario.requireAllReplicas(key, 2);
     }
 
     /** CASSANDRA-18507. */
@@ -97,8 +97,8 @@ class PurgeTest {
         scenario.writeToAll(key, Atom.ofPartitionTombstone(scenario.getTimestamp()));
         scenario.purge();
         scenario.cluster.getNodes().forEach(scenario::restart);
-        scenario.requireAllCopies(key);
-        scenario.requireAllCopies(idleKey, 1);
+        scenario.requireAllReplicas(key);
+        scenario.requireAllReplicas(idleKey, 1);
     }
 
     /** ScyllaDB 20916. */
@@ -129,7 +129,7 @@ class PurgeTest {
         scenario.restart(first);
         scenario.compact(first);
         scenario.purge();
-        scenario.requireAllCopies(key, 10);
+        scenario.requireAllReplicas(key, 10);
     }
 
     @Test
@@ -137,6 +137,6 @@ class PurgeTest {
         scenario.writeToAll(key, scenario.createValue(0, 1));
         scenario.writeToAll(key, scenario.createDelete(0));
         scenario.cluster.waitUntilNone(() -> scenario.inspectReplicas().findGarbage());
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 }

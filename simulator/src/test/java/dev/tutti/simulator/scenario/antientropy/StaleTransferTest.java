@@ -48,7 +48,7 @@ class StaleTransferTest {
         heldPages.forEach(network::deliver);
         scenario.converge();
 
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     @Test
@@ -65,7 +65,7 @@ class StaleTransferTest {
         network.setDropFilter(_ -> false);
         scenario.converge();
 
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     @Test
@@ -79,11 +79,11 @@ class StaleTransferTest {
         heldPages.forEach(network::deliver);
         scenario.converge();
 
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     @Test
-    void detectsRollbackThatOnlyReadRepairWitnessed() {
+    void detectsRollbackThatOnlyReadRepairObserved() {
         scenario.pauseRepair();
         SimulatedDisk.Image unwitnessedImage = source.getMachine().getDisk().createImage();
         scenario.writeOnlyTo(List.of(source), key, scenario.createValue(0, 1));
@@ -97,7 +97,7 @@ class StaleTransferTest {
         scenario.simulation.runUntil(source::isServing);
         scenario.converge();
 
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -120,10 +120,12 @@ class StaleTransferTest {
         heldPages.forEach(network::deliver);
         scenario.simulation.await(audit);
 
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
-    /** The pull is for the second row. Its lower stamp bound omits the first, and its pin keeps that row's tombstone. */
+    /**
+     * The pull is for the second row. Its lower HLC time bound omits the first, and its pin keeps that row's tombstone.
+     */
     @Test
     void restoresNoDeletedRowFromDelayedReadRepair() {
         scenario.writeToAll(key, scenario.createValue(0, 1));
@@ -141,7 +143,7 @@ class StaleTransferTest {
         heldPages.forEach(network::deliver);
         scenario.converge();
 
-        scenario.requireAllCopies(key, 2);
+        scenario.requireAllReplicas(key, 2);
     }
 
     private void holdPagesOfSingleCopy() {

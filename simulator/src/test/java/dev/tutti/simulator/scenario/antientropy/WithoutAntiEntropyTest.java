@@ -27,7 +27,10 @@ import org.junit.jupiter.api.Test;
 
 /** Hints, verification and repair on command, with production periods and no background repair to hide them. */
 class WithoutAntiEntropyTest {
-    /** A hint for a silent replica is stored at this timeout, which must leave it time to arrive before the seal. */
+    /**
+     * A hint for an unresponsive replica is stored at this timeout, which must leave it time to arrive before the
+     * closed timestamp.
+     */
     private static final Duration REQUEST_TIMEOUT = Duration.ofMillis(500);
 
     private static final Duration LONG_OUTAGE = Duration.ofSeconds(30);
@@ -49,7 +52,7 @@ class WithoutAntiEntropyTest {
     void repairAtOneNodeMakesItsPeersPull() {
         scenario.simulation.await(first.call(node -> node.repair(false)));
 
-        scenario.requireAllCopies(key, 3);
+        scenario.requireAllReplicas(key, 3);
     }
 
     @Test
@@ -57,7 +60,7 @@ class WithoutAntiEntropyTest {
         scenario.resumeHints();
         scenario.simulation.runFor(Duration.ofSeconds(5));
 
-        scenario.requireAllCopies(key, 3);
+        scenario.requireAllReplicas(key, 3);
         assertThat(getStatistics().missedWriteCounts()).containsEntry(HintCause.UNANSWERED, 1L);
         assertThat(getStatistics().deliveredHintCount()).isOne();
         assertThat(getStatistics().hintBytes()).isZero();
@@ -75,13 +78,13 @@ class WithoutAntiEntropyTest {
         scenario.simulation.getNetwork().heal();
         scenario.simulation.runFor(Duration.ofSeconds(5));
 
-        scenario.requireAllCopies(key, 19);
+        scenario.requireAllReplicas(key, 19);
         assertThat(getStatistics().missedWriteCounts().get(HintCause.UNREACHABLE))
                 .isPositive();
     }
 
     @Test
-    void countsHintAsDroppedWhenReplicaHasSealedItsStamp() {
+    void countsHintAsDroppedWhenReplicaHasClosedItsHlcTime() {
         scenario.simulation.runFor(ConvergenceSettings.DEFAULT.sealMargin().plusMillis(800));
         assertThat(getStatistics().droppedHintCount()).isZero();
         scenario.resumeHints();
@@ -105,25 +108,25 @@ class WithoutAntiEntropyTest {
     void reportsDifferenceWithoutRepairingItUntilRepairIsRequested() {
         scenario.simulation.runFor(LONG_OUTAGE);
 
-        assertThat(verifyCopies().differenceCount()).isOne();
+        assertThat(verifyReplicas().differenceCount()).isOne();
         assertThat(scenario.getCopy(third, key)).containsExactly(1, 2);
 
         scenario.simulation.await(Futures.collect(scenario.cluster.getNodes().stream()
                 .map(node -> node.<Object>call(dataNode -> dataNode.repair(false)))
                 .toList()));
 
-        assertThat(verifyCopies()).isEqualTo(new VerifyReport(2, 0, List.of(), List.of()));
+        assertThat(verifyReplicas()).isEqualTo(new VerifyReport(2, 0, List.of(), List.of()));
     }
 
     @Test
     void reportsUnreachableReplicaAndRepairsItWhenItRestarts() {
         third.getMachine().losePower();
-        assertThat(verifyCopies().failures()).isNotEmpty();
+        assertThat(verifyReplicas().failures()).isNotEmpty();
 
         third.start();
         scenario.simulation.runFor(LONG_OUTAGE);
 
-        scenario.requireAllCopies(key, 3);
+        scenario.requireAllReplicas(key, 3);
     }
 
     @Test
@@ -162,7 +165,7 @@ class WithoutAntiEntropyTest {
         return report.resultNow();
     }
 
-    private VerifyReport verifyCopies() {
+    private VerifyReport verifyReplicas() {
         return scenario.simulation.await(first.call(DataNode::verify));
     }
 

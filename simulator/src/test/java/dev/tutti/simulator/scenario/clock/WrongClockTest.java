@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** A request that reads a wrong clock and then waits in a queue until the clock has been corrected. */
 class WrongClockTest {
     /** More than a coordinator runs at once. */
-    private static final int BLOCKING_LISTING_COUNT = 32;
+    private static final int BLOCKING_RANGE_SCAN_COUNT = 32;
 
     private static final Duration STEP = Duration.ofMillis(10);
 
@@ -33,25 +33,25 @@ class WrongClockTest {
     private final List<Message> heldReads = new ArrayList<>();
 
     @Test
-    void refusesListingWhoseClockIsCorrectedWhileItWaits() {
+    void refusesRangeScanWhoseClockIsCorrectedWhileItWaits() {
         scenario.writeToAll(key, scenario.createValue(0, 1));
         network.setDropFilter(message -> message.type() == MessageType.READ_REQUEST && heldReads.add(message));
-        for (int index = 0; index < BLOCKING_LISTING_COUNT; index++) {
-            var _ = startListing();
+        for (int index = 0; index < BLOCKING_RANGE_SCAN_COUNT; index++) {
+            var _ = startRangeScan();
         }
         scenario.simulation.runFor(STEP);
 
         clock.setOffsetMicros(TimeUnit.HOURS.toMicros(1));
-        CompletableFuture<?> listing = startListing();
+        CompletableFuture<?> rangeScan = startRangeScan();
         scenario.simulation.runFor(STEP);
         clock.setOffsetMicros(0);
         network.setDropFilter(_ -> false);
         heldReads.forEach(network::deliver);
 
-        assertThat(scenario.simulation.await(listing)).isNull();
+        assertThat(scenario.simulation.await(rangeScan)).isNull();
     }
 
-    private CompletableFuture<?> startListing() {
+    private CompletableFuture<?> startRangeScan() {
         return new Client(scenario.cluster, coordinator, 0)
                 .listPartitions(key.tableId(), ConsistencyLevel.QUORUM, Integer.MAX_VALUE, List.of(key));
     }

@@ -28,20 +28,22 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which restarted disks answer while a replica is unreachable: by the marker, by a trusted voucher, and no old one. */
+/**
+ * Which restarted disks answer while a replica is unreachable: by the marker, by a trusted attester, and no old one.
+ */
 class DiskProofTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(5);
 
-    /** Twice the voucher's window of ten ticks. */
+    /** Twice the attester's window of ten ticks. */
     private static final Duration LONG_ABSENCE = Duration.ofSeconds(2);
 
     /** 60 probe intervals. */
-    private static final Duration ACCEPTOR_VOUCH_DELAY = Duration.ofSeconds(12);
+    private static final Duration ACCEPTOR_ATTESTATION_DELAY = Duration.ofSeconds(12);
 
     private Scenario scenario;
     private PartitionKey key;
     private SimulatedNode restored;
-    private SimulatedNode voucher;
+    private SimulatedNode attester;
     private SimulatedNode holder;
 
     @ParameterizedTest
@@ -50,7 +52,7 @@ class DiskProofTest {
         formCluster(3, trustsTimedProofs);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
 
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
         scenario.cluster.apply(scenario.cluster.createTableChange("albums"));
     }
 
@@ -60,12 +62,12 @@ class DiskProofTest {
         stopAllAndStartTwo(SimulatedMachine::losePower);
         SchemaChange change = scenario.cluster.createTableChange("albums");
 
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
         CompletableFuture<?> refused = scenario.cluster.propose(change);
         scenario.simulation.runUntil(refused::isDone);
         assertThat(refused).isCompletedExceptionally();
 
-        List.of(restored, voucher)
+        List.of(restored, attester)
                 .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
         scenario.cluster.apply(change);
     }
@@ -76,15 +78,15 @@ class DiskProofTest {
         formCluster(3, trustsTimedProofs);
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
         scenario.simulation.runFor(LONG_ABSENCE);
-        SimulatedDisk.Image voucherImage = voucher.getMachine().getDisk().createImage();
+        SimulatedDisk.Image attesterImage = attester.getMachine().getDisk().createImage();
         scenario.cluster.apply(scenario.cluster.createTableChange("forgotten"));
         holder.getMachine().losePower();
         restoreAcrossReboot(image);
-        voucher.getMachine().losePower();
-        voucher.getMachine().getDisk().restore(voucherImage);
+        attester.getMachine().losePower();
+        attester.getMachine().getDisk().restore(attesterImage);
         restored.start();
-        voucher.start();
-        scenario.simulation.runFor(ACCEPTOR_VOUCH_DELAY.plus(SETTLE_TIME));
+        attester.start();
+        scenario.simulation.runFor(ACCEPTOR_ATTESTATION_DELAY.plus(SETTLE_TIME));
 
         requireSchemaChangeRefusal();
     }
@@ -96,7 +98,7 @@ class DiskProofTest {
         stopAllAndStartTwo(SimulatedMachine::killProcess);
         stopAllAndStartTwo(SimulatedMachine::losePower);
 
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
     }
 
     @ParameterizedTest
@@ -108,7 +110,7 @@ class DiskProofTest {
         restored.getMachine().killProcess();
         startRestoredWith(restored);
 
-        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
     }
 
     @ParameterizedTest
@@ -118,7 +120,7 @@ class DiskProofTest {
         SimulatedDisk.Image image = copyDiskAndWrite(Duration.ZERO);
         restored.getMachine().killProcess();
         restored.getMachine().getDisk().restore(image);
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         assertThat(getUnreadyReason()).contains("the marker");
         requireRefusalUntilHealed();
@@ -126,10 +128,10 @@ class DiskProofTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesImageFromLongAfterVouchersLastContact(boolean trustsTimedProofs) {
+    void refusesImageFromLongAfterAttestersLastContact(boolean trustsTimedProofs) {
         formCluster(3, trustsTimedProofs);
         restoreAcrossReboot(copyDiskAndWrite(LONG_ABSENCE));
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         assertThat(getUnreadyReason()).contains("trust-disk");
         requireRefusalUntilHealed();
@@ -140,24 +142,24 @@ class DiskProofTest {
     void refusesUnprovenImageAtItsLaterStartsToo(boolean trustsTimedProofs) {
         formCluster(3, trustsTimedProofs);
         restoreAcrossReboot(copyDiskAndWrite(LONG_ABSENCE));
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
         restored.getMachine().killProcess();
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
         restored.getMachine().losePower();
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         requireRefusalUntilHealed();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void refusesCopiedFilesFromJustAfterVouchersLastContact(boolean trustsTimedProofs) {
+    void refusesCopiedFilesFromJustAfterAttestersLastContact(boolean trustsTimedProofs) {
         formCluster(3, trustsTimedProofs);
         SimulatedDisk.Image image = copyDiskAndWrite(Duration.ZERO);
         restored.getMachine().losePower();
         restored.getMachine().getDisk().restoreFiles(image);
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         requireRefusalUntilHealed();
     }
@@ -170,7 +172,7 @@ class DiskProofTest {
                 .listNodes(node -> !node.equals(restored) && node.getRack().equals(restored.getRack()))
                 .getFirst();
         restoreAcrossReboot(copyDiskAndWrite(Duration.ZERO));
-        startRestoredWith(restored, voucher, rackMate);
+        startRestoredWith(restored, attester, rackMate);
 
         assertThat(getUnreadyReason()).contains(rackMate.getAddress() + " witnessed");
         requireRefusalUntilHealed();
@@ -178,12 +180,12 @@ class DiskProofTest {
 
     /** What trust_timed_disk_proofs costs. */
     @Test
-    void acceptsBlockLevelImageFromJustAfterVouchersLastContactAcrossRebootAndRepairsItLater() {
+    void acceptsBlockLevelImageFromJustAfterAttestersLastContactAcrossRebootAndRepairsItLater() {
         formCluster(3, true);
         restoreAcrossReboot(copyDiskAndWrite(Duration.ZERO));
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
-        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
         healAndRequireWrite();
     }
 
@@ -209,7 +211,7 @@ class DiskProofTest {
     void refusesBlockLevelImageFromJustAfterLastContactAcrossRebootByDefault() {
         formCluster(3, false);
         restoreAcrossReboot(copyDiskAndWrite(Duration.ZERO));
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         assertThat(admitsWrites(restored)).isFalse();
         requireRefusalUntilHealed();
@@ -224,7 +226,7 @@ class DiskProofTest {
         restored.start();
         scenario.simulation.runFor(Duration.ofMillis(1));
         restored.getMachine().losePower();
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
 
         requireRefusalUntilHealed();
     }
@@ -234,7 +236,7 @@ class DiskProofTest {
         formCluster(3, false);
         stopAllAndStartTwo(SimulatedMachine::losePower);
 
-        assertThat(List.of(restored, voucher))
+        assertThat(List.of(restored, attester))
                 .allMatch(node -> getReadiness(node) == ReadReadiness.NOT_READY && !admitsWrites(node));
         assertThat(getUnreadyReason()).contains("waiting for " + holder.getAddress(), "trust-disk");
         assertThat(getConvergence(restored)
@@ -246,10 +248,10 @@ class DiskProofTest {
                 .isTrue();
         requireSchemaChangeRefusal();
 
-        List.of(restored, voucher)
+        List.of(restored, attester)
                 .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
-        scenario.writeOnlyTo(List.of(restored, voucher), key, scenario.createValue(0, 2));
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
+        scenario.writeOnlyTo(List.of(restored, attester), key, scenario.createValue(0, 2));
         scenario.cluster.apply(scenario.cluster.createTableChange("albums"));
     }
 
@@ -258,7 +260,7 @@ class DiskProofTest {
         formCluster(3, false);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
 
         stopAllAndStartTwo(SimulatedMachine::losePower);
         stopAllAndStartTwo(SimulatedMachine::killProcess);
@@ -266,21 +268,21 @@ class DiskProofTest {
 
         holder.start();
         scenario.converge();
-        assertThat(scenario.readFrom(List.of(restored, voucher), key)).containsExactly(1);
+        assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
     }
 
     /** Only the acceptor that is down knows the outcome of the lost vote. */
     @Test
     void neverVotesWithRebootedImageBesideRunningAcceptorByDefault() {
         formCluster(3, false);
-        isolate(voucher);
+        isolate(attester);
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
         SchemaChange forgotten = scenario.cluster.createTableChange("forgotten");
         scenario.simulation.await(holder.call(node -> node.getCluster().propose(forgotten)));
         restoreAcrossReboot(image);
         holder.getMachine().losePower();
-        startRestoredWith(restored, voucher);
-        scenario.simulation.runFor(ACCEPTOR_VOUCH_DELAY);
+        startRestoredWith(restored, attester);
+        scenario.simulation.runFor(ACCEPTOR_ATTESTATION_DELAY);
 
         requireSchemaChangeRefusal();
     }
@@ -292,16 +294,16 @@ class DiskProofTest {
         restoreWithMarkerAfter(() -> scenario.writeToAll(key, scenario.createValue(0, 2)));
         restored.start();
         scenario.simulation.runFor(SETTLE_TIME);
-        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
 
         // Gossip then confirms the clock, while no round reveals the rollback.
         scenario.pauseRepair();
-        voucher.start();
+        attester.start();
         scenario.simulation.runUntil(restored.getDataNode().getCluster()::isClockTrusted);
 
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
         assertThat(admitsWrites(restored)).isFalse();
-        assertThat(getUnreadyReason()).contains("checked by " + voucher.getAddress());
+        assertThat(getUnreadyReason()).contains("checked by " + attester.getAddress());
         holder.start();
         healAndRequireWrite();
         assertThat(scenario.countRebuiltRanges(restored)).isPositive();
@@ -320,10 +322,10 @@ class DiskProofTest {
                 .setDropFilter(message -> !message.isLocal()
                         && (message.target().shard() == Endpoint.CONTROL_SHARD
                                 || message.sender().address().equals(restored.getAddress())));
-        voucher.start();
+        attester.start();
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(restored.getDataNode().getCluster().isAlive(voucher.getNodeId()))
+        assertThat(restored.getDataNode().getCluster().isAlive(attester.getNodeId()))
                 .isFalse();
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
     }
@@ -333,16 +335,16 @@ class DiskProofTest {
         formCluster(3, false);
         restoreWithMarkerAfter(() -> {
             scenario.converge();
-            isolate(voucher);
+            isolate(attester);
             SchemaChange forgotten = scenario.cluster.createTableChange("forgotten");
             scenario.simulation.await(holder.call(node -> node.getCluster().propose(forgotten)));
         });
-        voucher.start();
-        startRestoredWith(restored, voucher);
+        attester.start();
+        startRestoredWith(restored, attester);
         requireSchemaChangeRefusal();
 
         restored.getMachine().killProcess();
-        startRestoredWith(restored, voucher);
+        startRestoredWith(restored, attester);
         requireSchemaChangeRefusal();
     }
 
@@ -350,12 +352,12 @@ class DiskProofTest {
     @Test
     void acceptsImageRestoredWithItsMarkerIfNoReachablePeerHasLaterPosition() {
         formCluster(3, false);
-        isolate(voucher);
+        isolate(attester);
         restoreWithMarkerAfter(() -> scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 2)));
-        voucher.start();
-        startRestoredWith(restored, voucher);
+        attester.start();
+        startRestoredWith(restored, attester);
 
-        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.VOUCHED);
+        assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.PROVISIONAL);
         holder.start();
         healAndRequireWrite();
     }
@@ -389,7 +391,7 @@ class DiskProofTest {
         int[] replicaIds =
                 scenario.cluster.getKeyspace().replicaSets().get(getRange()).current();
         restored = findNode(replicaIds[0]);
-        voucher = findNode(replicaIds[1]);
+        attester = findNode(replicaIds[1]);
         holder = findNode(replicaIds[2]);
         scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 1));
         scenario.converge();
@@ -398,13 +400,13 @@ class DiskProofTest {
     private void stopAllAndStartTwo(Consumer<SimulatedMachine> stop) {
         scenario.cluster.getNodes().forEach(node -> stop.accept(node.getMachine()));
         restored.start();
-        voucher.start();
+        attester.start();
         scenario.simulation.runFor(SETTLE_TIME);
     }
 
-    /** Cuts the voucher off, copies the disk after imageDelay, and has a write acknowledged that the copy lacks. */
+    /** Cuts the attester off, copies the disk after imageDelay, and has a write acknowledged that the copy lacks. */
     private SimulatedDisk.Image copyDiskAndWrite(Duration imageDelay) {
-        isolate(voucher);
+        isolate(attester);
         scenario.simulation.runFor(imageDelay.plusMillis(10));
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
         scenario.writeOnlyTo(List.of(restored, holder), key, scenario.createValue(0, 2));
@@ -427,7 +429,7 @@ class DiskProofTest {
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
         var command = new ReadCommand(key, List.of(RowSlice.ALL), false, 1, 0);
         assertThat(scenario.<ReadResult>callDataService(
-                        voucher, (service, callback) -> service.read(command, ConsistencyLevel.QUORUM, callback)))
+                        attester, (service, callback) -> service.read(command, ConsistencyLevel.QUORUM, callback)))
                 .isInstanceOfSatisfying(
                         RequestFailure.Unavailable.class,
                         refusal -> assertThat(refusal.message()).contains("trust-disk"));
@@ -437,7 +439,7 @@ class DiskProofTest {
     private void healAndRequireWrite() {
         scenario.simulation.getNetwork().heal();
         scenario.converge();
-        assertThat(scenario.readFrom(List.of(voucher, restored), key)).containsExactly(2);
+        assertThat(scenario.readFrom(List.of(attester, restored), key)).containsExactly(2);
     }
 
     private void isolate(SimulatedNode... nodes) {

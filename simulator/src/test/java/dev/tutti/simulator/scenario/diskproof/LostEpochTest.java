@@ -39,7 +39,7 @@ class LostEpochTest {
         scenario.converge();
 
         scenario.isolateNode(stale);
-        // Exceeds the voucher's window.
+        // Exceeds the attester's window.
         scenario.simulation.runFor(Duration.ofSeconds(2));
         SimulatedDisk disk = restored.getMachine().getDisk();
         SimulatedDisk.Image image = disk.createImage();
@@ -62,7 +62,9 @@ class LostEpochTest {
         assertThat(insertRow(restored, 0).error()).isNull();
     }
 
-    /** No witness reveals the rollback, and both peers can be pulled, but the epoch does not reach the restored node. */
+    /**
+     * No observer reveals the rollback, and both peers can be pulled, but the epoch does not reach the restored node.
+     */
     @Test
     void refusesQuorumWritesToDroppedColumnAfterPullingPeerThatKnowsTheDrop() {
         scenario = new Scenario(1, 3, 3);
@@ -100,10 +102,13 @@ class LostEpochTest {
                 .isNull();
     }
 
-    /** The stale peer's last witness is so recent that it would vouch for the image, if timed proofs were trusted. */
+    /**
+     * The stale peer's last observed log position is so recent that it would attest to the image, if timed proofs were
+     * trusted.
+     */
     @ParameterizedTest
     @ValueSource(strings = {"DROP ROLE player", "REVOKE MODIFY ON KEYSPACE music FROM player"})
-    void refusesQuorumWritesByRightThatImageStillHas(String revocation) {
+    void refusesQuorumWritesByPermissionThatImageStillHas(String revocation) {
         scenario = new Scenario(1, 3, 3);
         frontEnds = new FrontEnds(scenario.cluster, true);
         SimulatedNode current = scenario.getNode(0);

@@ -69,7 +69,7 @@ class LostKeyspaceTest {
         requireRefusalBesideStalePeer();
     }
 
-    /** Stops all nodes. The stale peer knows the later keyspace, but has witnessed nothing that the image lacks. */
+    /** Stops all nodes. The stale peer knows the later keyspace, but has observed nothing that the image lacks. */
     private void restoreImageWithoutKeyspace(int knownFactor, int laterFactor, boolean hasMarker) {
         scenario = new Scenario(1, 3, knownFactor);
         restored = scenario.getNode(0);

@@ -36,7 +36,7 @@ class MetadataRollbackTest {
 
         healCluster();
 
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     /** The marker proves the second start, which says nothing about the epoch that the first one lacked. */
@@ -49,7 +49,7 @@ class MetadataRollbackTest {
 
         healCluster();
 
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -64,9 +64,9 @@ class MetadataRollbackTest {
         assertThat(scenario.readFrom(List.of(stale, restored), key)).containsExactly(1);
     }
 
-    /** The stale node has witnessed nothing that the old disk lacks, so nothing starts a rebuild. */
+    /** The stale node has observed nothing that the old disk lacks, so nothing starts a rebuild. */
     @Test
-    void completesNoStampInEarlierReplicaSetBeforeRollbackIsDetected() {
+    void completesNoHlcTimeInEarlierReplicaSetBeforeRollbackIsDetected() {
         scenario.isolateNode(stale);
         scenario.simulation.runFor(Duration.ofSeconds(2));
         SimulatedDisk.Image image = restored.getMachine().getDisk().createImage();
@@ -81,19 +81,21 @@ class MetadataRollbackTest {
         scenario.simulation.runFor(REBUILD_DURATION);
         healCluster();
 
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
-    /** The image is from before the new member was admitted, or from its fill. No round can reveal the rollback. */
+    /**
+     * The image is from before the new member was admitted, or from its bootstrap. No round can reveal the rollback.
+     */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void answersNoReadByFillThatEndedOnLostDisk(boolean isImageFromFill) {
+    void answersNoReadByBootstrapThatEndedOnLostDisk(boolean isImageFromBootstrap) {
         SimulatedNetwork network = scenario.simulation.getNetwork();
         SimulatedDisk disk = newMember.getMachine().getDisk();
         SimulatedDisk.Image earlyImage = disk.createImage();
         network.setDropFilter(message -> message.getRpcMethod().startsWith("pull."));
         raiseReplicationFactor();
-        SimulatedDisk.Image image = isImageFromFill ? disk.createImage() : earlyImage;
+        SimulatedDisk.Image image = isImageFromBootstrap ? disk.createImage() : earlyImage;
         network.setDropFilter(_ -> false);
         scenario.converge();
         scenario.writeToAll(key, scenario.createValue(0, 1));
@@ -115,8 +117,8 @@ class MetadataRollbackTest {
     /** The rule for one of two replicas does not apply to three, so only the wait for the acceptors stops this rebuild. */
     @Test
     void endsNoRebuildInEarlierReplicaSetOfThree() {
-        var threeCopies = new Scenario(1, 4, 3);
-        SimulatedCluster cluster = threeCopies.cluster;
+        var threeReplicas = new Scenario(1, 4, 3);
+        SimulatedCluster cluster = threeReplicas.cluster;
         List<Integer> acceptorIds = cluster.getLatestMetadata().getAcceptorIds();
         List<SimulatedNode> acceptors = cluster.listNodes(node -> acceptorIds.contains(node.getNodeId()));
         SimulatedNode addedReplica = acceptors.get(0);
@@ -125,36 +127,36 @@ class MetadataRollbackTest {
                 cluster.listNodes(node -> !node.equals(addedReplica) && !node.equals(restoredReplica)).stream()
                         .map(SimulatedNode::getAddress)
                         .toList();
-        PartitionKey movingKey = findKeyWithoutReplicaAt(threeCopies, addedReplica);
+        PartitionKey movingKey = findKeyWithoutReplicaAt(threeReplicas, addedReplica);
         SimulatedDisk.Image image = restoredReplica.getMachine().getDisk().createImage();
-        threeCopies.converge();
+        threeReplicas.converge();
         long staleEpoch = restoredReplica.getMetadata().getEpoch();
-        threeCopies
+        threeReplicas
                 .simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().startsWith("metadata.")
                         && (staleAddresses.contains(message.sender().address())
                                 || staleAddresses.contains(message.target().address())));
         var change = new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(4));
-        threeCopies.simulation.await(
+        threeReplicas.simulation.await(
                 restoredReplica.call(node -> node.getCluster().propose(change)));
-        threeCopies.simulation.runFor(REBUILD_DURATION);
-        threeCopies.write(restoredReplica, ConsistencyLevel.ONE, movingKey, threeCopies.createValue(0, 1));
-        threeCopies.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(threeCopies.getCopy(addedReplica, movingKey)).containsExactly(1);
+        threeReplicas.simulation.runFor(REBUILD_DURATION);
+        threeReplicas.write(restoredReplica, ConsistencyLevel.ONE, movingKey, threeReplicas.createValue(0, 1));
+        threeReplicas.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(threeReplicas.getCopy(addedReplica, movingKey)).containsExactly(1);
 
         addedReplica.getMachine().losePower();
         restoredReplica.getMachine().losePower();
         restoredReplica.getMachine().getDisk().restore(image);
         restoredReplica.start();
-        threeCopies.simulation.runFor(REBUILD_DURATION);
+        threeReplicas.simulation.runFor(REBUILD_DURATION);
         assertThat(restoredReplica.getMetadata().getEpoch()).isEqualTo(staleEpoch);
-        long rebuiltRangeCount = threeCopies.countRebuiltRanges(restoredReplica);
-        threeCopies.simulation.getNetwork().setDropFilter(_ -> false);
+        long rebuiltRangeCount = threeReplicas.countRebuiltRanges(restoredReplica);
+        threeReplicas.simulation.getNetwork().setDropFilter(_ -> false);
         addedReplica.start();
-        threeCopies.converge();
+        threeReplicas.converge();
 
-        threeCopies.requireAllCopies(movingKey, 1);
+        threeReplicas.requireAllReplicas(movingKey, 1);
         assertThat(rebuiltRangeCount)
                 .as("ranges rebuilt at epoch %d", staleEpoch)
                 .isZero();

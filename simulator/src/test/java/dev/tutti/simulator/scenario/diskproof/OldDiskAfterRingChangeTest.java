@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OldDiskAfterRingChangeTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(10);
 
-    /** No new peer has witnessed the restored node, and their watermarks cannot advance while it is down. */
+    /** No new peer has observed the restored node, and their watermarks cannot advance while it is down. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsPurgedDeletesAfterAllPeersWereExchanged(boolean hasMarker) {
@@ -53,7 +53,7 @@ class OldDiskAfterRingChangeTest {
         restored.start();
         scenario.converge();
 
-        scenario.requireAllCopies(key, 2);
+        scenario.requireAllReplicas(key, 2);
     }
 
     /** The only running peer missed the change, and confirms nothing but the clock. */
@@ -130,12 +130,12 @@ class OldDiskAfterRingChangeTest {
         requireRefusalOfAllRanges(scenario, restored);
 
         scenario.converge();
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     /** Its answer would complete a quorum of the replicas that have missed the cutover. */
     @Test
-    void servesNoRangeFromImageOfFillThatHasEnded() {
+    void servesNoRangeFromImageOfBootstrapThatHasEnded() {
         var scenario = new Scenario(1, 4, 3);
         SimulatedNode departing = scenario.getNode(0);
         SimulatedNode holder = scenario.getNode(1);
@@ -156,7 +156,7 @@ class OldDiskAfterRingChangeTest {
         scenario.simulation.runUntil(() -> departing.findMember() == null);
 
         departing.getMachine().killProcess();
-        // As if it had stopped before it witnessed a position that the image lacks.
+        // As if it had stopped before it observed a position that the image lacks.
         departing.getMachine().getDisk().restore(departingImage);
         departing.getMachine().getMemoryDisk().restore(departingMarker);
         holder.getMachine().losePower();

@@ -71,13 +71,14 @@ class ReadinessTest {
     }
 
     @Test
-    void isVouchedForByPeerThatOutlastedRestartOnlyWithTimedProofs() {
+    void isAttestedByPeerThatOutlastedRestartOnlyWithTimedProofs() {
         scenario.writeToAll(key, scenario.createValue(0, 1));
         third.getMachine().losePower();
         scenario.restart(first);
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(getReadiness(first)).isEqualTo(trustsTimedProofs ? ReadReadiness.VOUCHED : ReadReadiness.NOT_READY);
+        assertThat(getReadiness(first))
+                .isEqualTo(trustsTimedProofs ? ReadReadiness.PROVISIONAL : ReadReadiness.NOT_READY);
         assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
                 .isEqualTo(trustsTimedProofs);
         if (!trustsTimedProofs) {
@@ -88,7 +89,7 @@ class ReadinessTest {
     }
 
     @Test
-    void needsOverrideWhenNoReachablePeerWitnessedItsLastSeconds() {
+    void needsOverrideWhenNoReachablePeerObservedItsLastSeconds() {
         second.getMachine().losePower();
         scenario.simulation.runFor(SETTLE_TIME);
         scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
@@ -104,7 +105,7 @@ class ReadinessTest {
     }
 
     @Test
-    void neitherVotesNorAnswersAfterWitnessedRollbackUntilEveryPeerIsBack() {
+    void neitherVotesNorAnswersAfterObservedRollbackUntilEveryPeerIsBack() {
         SimulatedDisk.Image image = first.getMachine().getDisk().createImage();
         scenario.writeOnlyTo(List.of(first, third), key, scenario.createValue(0, 1));
         scenario.simulation.runFor(Duration.ofMillis(300));
@@ -119,7 +120,7 @@ class ReadinessTest {
         assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
         third.start();
         scenario.converge();
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -145,7 +146,7 @@ class ReadinessTest {
     }
 
     @Test
-    void keepsSealAtTrueTimeWhenTwoOfThreeClocksJumpAhead() {
+    void keepsClosedTimestampAtTrueTimeWhenTwoOfThreeClocksJumpAhead() {
         first.getMachine().getClock().setOffsetMicros(YEAR_MICROS);
         second.getMachine().getClock().setOffsetMicros(YEAR_MICROS);
         scenario.simulation.runFor(SETTLE_TIME);
@@ -153,7 +154,7 @@ class ReadinessTest {
         scenario.simulation.runFor(SETTLE_TIME);
 
         assertThat(scenario.cluster.getNodes())
-                .allMatch(node -> getConvergence(node).getSeal() < scenario.getTimestamp());
+                .allMatch(node -> getConvergence(node).getClosedTimestamp() < scenario.getTimestamp());
     }
 
     @Test
@@ -169,7 +170,7 @@ class ReadinessTest {
         scenario.simulation.await(third.call(node -> node.repair(false)));
         assertThat(scenario.getCopy(third, key)).isEmpty();
         scenario.simulation.await(third.call(node -> node.repair(true)));
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
         assertThat(getConvergence(third).getStatus().counters().auditRepairedRowCount())
                 .isOne();
     }

@@ -17,7 +17,7 @@ class RollbackTest {
     private final PartitionKey key = scenario.createKey(0);
 
     @Test
-    void doesNotRebuildForWitnessOfRollbackThatIsAlreadyRepaired() {
+    void doesNotRebuildForObservedPositionOfRollbackThatIsAlreadyRepaired() {
         SimulatedDisk.Image firstImage = first.getMachine().getDisk().createImage();
         scenario.restart(first);
         scenario.converge();
@@ -33,7 +33,7 @@ class RollbackTest {
 
         assertThat(scenario.countRebuiltRanges(first)).isZero();
         assertThat(scenario.countRebuiltRanges(second)).isPositive();
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test

@@ -33,7 +33,7 @@ class TrustDiskTest {
         }
         scenario.converge();
 
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -126,7 +126,7 @@ class TrustDiskTest {
         trustDisk(scenario, damaged);
         scenario.converge();
 
-        scenario.requireAllCopies(key, 2);
+        scenario.requireAllReplicas(key, 2);
     }
 
     @Test

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A filling replica is the source of a repair, and its move is then cancelled. */
+/** A bootstrapping replica is the source of a repair, and its move is then cancelled. */
 class CancelledSourceTest {
     private final Scenario scenario = new Scenario(1, 3, 2);
 
@@ -29,7 +29,7 @@ class CancelledSourceTest {
         List<SimulatedNode> replicas =
                 scenario.cluster.listNodes(node -> !scenario.getCopy(node, key).isEmpty());
         SimulatedNode damaged = replicas.getFirst();
-        SimulatedNode filling =
+        SimulatedNode bootstrapping =
                 scenario.cluster.listNodes(node -> !replicas.contains(node)).getFirst();
         scenario.pauseRepair();
         scenario.writeOnlyTo(List.of(damaged), key, scenario.createValue(1, 1), scenario.createValue(2, 2));
@@ -46,34 +46,37 @@ class CancelledSourceTest {
         setReplicationFactor(3);
         scenario.simulation.runFor(Scenario.GRACE);
 
-        Set<String> pullingAddresses = new HashSet<>(Set.of(filling.getAddress()));
-        restrictPulls(filling, pullingAddresses);
+        Set<String> pullingAddresses = new HashSet<>(Set.of(bootstrapping.getAddress()));
+        restrictPulls(bootstrapping, pullingAddresses);
         scenario.simulation.runFor(Scenario.GRACE);
-        assertThat(scenario.getCopy(filling, key)).hasSize(4);
+        assertThat(scenario.getCopy(bootstrapping, key)).hasSize(4);
         pullingAddresses.add(damaged.getAddress());
         scenario.simulation.runFor(Scenario.GRACE);
         assertThat(scenario.getCopy(damaged, key)).hasSize(4);
         pullingAddresses.clear();
-        filling.getMachine().killProcess();
+        bootstrapping.getMachine().killProcess();
         setReplicationFactor(2);
         firstFiles.forEach(file -> disk.flipBit(file, 0));
         scenario.simulation.getNetwork().setDropFilter(_ -> false);
-        filling.start();
+        bootstrapping.start();
         scenario.converge();
 
         assertThat(scenario.getCopy(replicas.getLast(), key)).containsExactly(9, 1, 2, 3);
     }
 
-    /** Allows only pulls that involve filling, by pullingAddresses, and keeps filling from reporting its fill. */
-    private void restrictPulls(SimulatedNode filling, Set<String> pullingAddresses) {
+    /**
+     * Allows only pulls that involve bootstrapping, by pullingAddresses, and keeps bootstrapping from reporting its
+     * bootstrap.
+     */
+    private void restrictPulls(SimulatedNode bootstrapping, Set<String> pullingAddresses) {
         scenario.simulation.getNetwork().setDropFilter(message -> {
             String method = message.getRpcMethod();
             String sender = message.sender().address();
-            boolean isFromFilling = sender.equals(filling.getAddress());
-            boolean involvesFilling =
-                    isFromFilling || message.target().address().equals(filling.getAddress());
-            return (method.equals("pull.open") && !(involvesFilling && pullingAddresses.contains(sender)))
-                    || (isFromFilling && (method.equals("cluster.reportFilled") || method.equals("paxos.vote")));
+            boolean isFromBootstrapping = sender.equals(bootstrapping.getAddress());
+            boolean involvesBootstrapping =
+                    isFromBootstrapping || message.target().address().equals(bootstrapping.getAddress());
+            return (method.equals("pull.open") && !(involvesBootstrapping && pullingAddresses.contains(sender)))
+                    || (isFromBootstrapping && (method.equals("cluster.reportFilled") || method.equals("paxos.vote")));
         });
     }
 

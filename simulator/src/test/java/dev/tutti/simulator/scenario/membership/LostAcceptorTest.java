@@ -76,6 +76,6 @@ class LostAcceptorTest {
 
         scenario.converge();
         assertThat(scenario.cluster.getLatestMetadata().getNode(lostNodeId)).isNull();
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 }

@@ -41,7 +41,7 @@ class RingChangeTest {
         scenario.passGrace();
         SimulatedNode joiner = join(scenario, scenario.getNode(2));
         scenario.repeatUntilSettled(() -> scenario.compact(joiner));
-        keys.forEach(key -> scenario.requireAllCopies(key));
+        keys.forEach(key -> scenario.requireAllReplicas(key));
     }
 
     /** ScyllaDB 19835. */
@@ -95,7 +95,7 @@ class RingChangeTest {
         scenario.cluster.apply(new RingChange.Decommission(displaced.getNodeId()));
         scenario.resumeRepair();
         scenario.simulation.runUntil(() -> displaced.findMember() == null);
-        // No round may add to the fill while the readers learn of the cutover.
+        // No round may add to the bootstrap while the readers learn of the cutover.
         scenario.pauseRepair();
         scenario.simulation.runUntil(() -> Stream.of(stale, joiner)
                 .allMatch(node -> node.getMetadata().getNodeByAddress(displaced.getAddress()) == null));
@@ -166,7 +166,7 @@ class RingChangeTest {
         scenario.converge();
         scenario.cluster.apply(new RingChange.Decommission(joiner.getNodeId()));
         scenario.converge();
-        keys.forEach(key -> scenario.requireAllCopies(key));
+        keys.forEach(key -> scenario.requireAllReplicas(key));
     }
 
     @Test

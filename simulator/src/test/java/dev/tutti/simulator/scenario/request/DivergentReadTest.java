@@ -82,7 +82,7 @@ class DivergentReadTest {
                 first, (service, callback) -> service.read(selectNothing, ConsistencyLevel.ALL, callback));
 
         assertThat(result.rows()).hasSizeBetween(1, ReadCommand.MIN_OMITTED_VALUE_BYTES);
-        scenario.requireAllCopies(key, largeValue);
+        scenario.requireAllReplicas(key, largeValue);
     }
 
     /** The first replica leaves out the row's last element, which it alone has; the others have deleted the first. */

@@ -34,7 +34,7 @@ class TieBreakTest {
         scenario.writeOnlyTo(List.of(first), key, descending);
         scenario.writeOnlyTo(List.of(second), key, ascending);
         scenario.converge();
-        scenario.requireAllCopies(key, 3, 4);
+        scenario.requireAllReplicas(key, 3, 4);
     }
 
     /** CASSANDRA-14592. */
@@ -45,12 +45,12 @@ class TieBreakTest {
         scenario.flush(second);
         scenario.writeToAll(key, createAtom(FIRST_CELL, 1, 3));
         scenario.compact(first);
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
         scenario.simulation.runFor(Duration.ofSeconds(4));
         scenario.compact(second);
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
         scenario.purge();
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     /** CASSANDRA-14592. */
@@ -60,7 +60,7 @@ class TieBreakTest {
         scenario.writeToAll(key, Atom.ofCellTombstone(FIRST_CELL, timestamp));
         scenario.compact(first);
         scenario.writeToAll(key, createAtom(FIRST_CELL, 1, 1_000));
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     /** ScyllaDB 14182. */

@@ -58,7 +58,7 @@ class UnresponsivePeerTest {
     }
 
     @Test
-    void sendsNoFurtherReadToSilentReplica() {
+    void sendsNoFurtherReadToUnresponsiveReplica() {
         dropShardMessagesTo();
         readAtQuorum();
         String preferredAddress = readTargets.getFirst();
@@ -128,7 +128,7 @@ class UnresponsivePeerTest {
 
         absent.start();
         scenario.converge();
-        scenario.requireAllCopies(key, 1, 3);
+        scenario.requireAllReplicas(key, 1, 3);
         assertThat(write(ConsistencyLevel.ALL, 4)).isEqualTo(Outcome.ACKNOWLEDGED);
     }
 

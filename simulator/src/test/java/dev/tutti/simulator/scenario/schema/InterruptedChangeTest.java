@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A TRUNCATE or DROP that is interrupted, repeated or forgotten voids no later write. */
+/** A TRUNCATE or DROP that is interrupted, repeated or forgotten invalidates no later write. */
 class InterruptedChangeTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(15);
     private static final String CREATE_KEYSPACE =
@@ -135,7 +135,7 @@ class InterruptedChangeTest {
     }
 
     @Test
-    void refusesOnlyVoidedWritesWhileOutcomeIsUnknown() {
+    void refusesOnlyInvalidatedWritesWhileOutcomeIsUnknown() {
         startCluster(3, 3);
         var _ = submit(coordinator, "ALTER TABLE shop.pairs DROP value", scenario.getTimestamp());
         scenario.simulation.runUntil(() -> !survivor.getMetadata().getIntents().isEmpty());

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Statements through a node that has missed a change of the schema or of a role, as it can with {@code
- * cql.allow_changes_with_silent_nodes}. {@link SilentMemberTest} covers the default.
+ * cql.allow_changes_with_silent_nodes}. {@link UnresponsiveMemberTest} covers the default.
  */
 class StaleMetadataTest {
     private static final String INSERT = "INSERT INTO music.pairs (key, value) VALUES (2, 2)";

@@ -10,7 +10,7 @@ import dev.tutti.cluster.change.TypeChange;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
-import dev.tutti.cluster.metadata.Role.Right;
+import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
@@ -37,7 +37,7 @@ import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -172,11 +172,11 @@ class RestoreTest {
     }
 
     @Test
-    void noEpochHasRoleWithoutItsRights() {
-        var kept = new Grant(KEYSPACE, Right.READ);
+    void noEpochHasRoleWithoutItsPermissions() {
+        var kept = new Grant(KEYSPACE, Permission.READ);
         List<Role> roles = IntStream.range(0, 3)
                 .mapToObj(index ->
-                        new Role("service" + index, null, false, List.of(kept, new Grant("billing", Right.READ))))
+                        new Role("service" + index, null, false, List.of(kept, new Grant("billing", Permission.READ))))
                 .toList();
         scenario.cluster.addMetadataObserver(metadata -> assertThat(metadata.getRoles())
                 .allSatisfy(role -> assertThat(role.grants()).containsExactly(kept)));
@@ -382,7 +382,7 @@ class RestoreTest {
     }
 
     private Object writeValue(RestoreTarget target, Cell cell, long timestamp) {
-        return writeValue(Workload.createKey(target.tableId(), 0), cell, timestamp);
+        return writeValue(RandomWorkload.createKey(target.tableId(), 0), cell, timestamp);
     }
 
     private Object writeValue(PartitionKey partition, Cell cell, long timestamp) {

@@ -185,24 +185,24 @@ class SnapshotCaptureTest {
 
     @Test
     void onlyReplicaCapturesNothingBeforeItHasTheEpochOfThePlan() {
-        var singleCopy = new Scenario(1, 3, 1);
-        SimulatedNode owner = singleCopy.getNode(2);
-        var ownerDriver = new SnapshotDriver(singleCopy, owner);
-        singleCopy.isolateNode(owner);
-        SchemaChange creation = singleCopy.cluster.createTableChange("plays");
-        singleCopy.simulation.await(
-                singleCopy.getNode(0).call(node -> node.getCluster().propose(creation)));
+        var singleReplica = new Scenario(1, 3, 1);
+        SimulatedNode owner = singleReplica.getNode(2);
+        var ownerDriver = new SnapshotDriver(singleReplica, owner);
+        singleReplica.isolateNode(owner);
+        SchemaChange creation = singleReplica.cluster.createTableChange("plays");
+        singleReplica.simulation.await(
+                singleReplica.getNode(0).call(node -> node.getCluster().propose(creation)));
 
         assertThat(ownerDriver.awaitFailure(
-                        ownerDriver.startCapture(SnapshotDriver.getEpoch(singleCopy.getNode(0)), false)))
+                        ownerDriver.startCapture(SnapshotDriver.getEpoch(singleReplica.getNode(0)), false)))
                 .isInstanceOf(RpcException.class);
     }
 
     @Test
     void capturesOneOfTwoCopiesWhileTheOtherIsDown() {
-        var twoCopies = new Scenario(1, 3, 2);
-        var survivorDriver = new SnapshotDriver(twoCopies, twoCopies.getNode(0));
-        twoCopies.getNode(2).getMachine().losePower();
+        var twoReplicas = new Scenario(1, 3, 2);
+        var survivorDriver = new SnapshotDriver(twoReplicas, twoReplicas.getNode(0));
+        twoReplicas.getNode(2).getMachine().losePower();
 
         assertThat(survivorDriver.saveParts().parts()).isNotEmpty();
     }

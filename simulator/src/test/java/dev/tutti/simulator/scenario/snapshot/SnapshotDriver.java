@@ -26,7 +26,7 @@ import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
-import dev.tutti.simulator.workload.Workload;
+import dev.tutti.simulator.workload.RandomWorkload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -139,7 +139,8 @@ final class SnapshotDriver {
 
     /** Returns the live values of the first key of target. */
     List<Integer> readValues(RestoreTarget target, ConsistencyLevel consistency) {
-        var command = new ReadCommand(Workload.createKey(target.tableId(), 0), List.of(RowSlice.ALL), false, 10, 0);
+        var command =
+                new ReadCommand(RandomWorkload.createKey(target.tableId(), 0), List.of(RowSlice.ALL), false, 10, 0);
         var result = (ReadResult) scenario.<ReadResult>callDataService(
                 saver, (service, callback) -> service.read(command, consistency, callback));
         return RowCodec.decodeLiveAtoms(result.rows(), TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()))

@@ -43,7 +43,8 @@ class ClosingTest {
         }
         var ranges = new BitSet();
         ranges.set(0, node.getMetadata().getRangeCount());
-        var request = new ScanRequest(List.of(scenario.createKey(0).tableId()), ranges, ScanRequest.ALL_STAMPS, null);
+        var request =
+                new ScanRequest(List.of(scenario.createKey(0).tableId()), ranges, ScanRequest.ALL_HLC_TIMES, null);
         SimulatedDisk disk = node.getMachine().getDisk();
 
         try (PartitionScanner scanner = node.getDataNode().getShard(0).storage().openScanner(request)) {

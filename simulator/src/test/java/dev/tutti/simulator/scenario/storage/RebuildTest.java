@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rebuild without a restart, which keeps the totals of the writes that the damage took. */
 class RebuildTest {
-    /** Long enough for the rebuild's first pulls, and shorter than the seal margin. */
+    /** Long enough for the rebuild's first pulls, and shorter than the closed timestamp margin. */
     private static final Duration WRITE_DELAY = Duration.ofMillis(500);
 
     private final Scenario scenario = new Scenario(1, 3, 3);
@@ -42,23 +42,23 @@ class RebuildTest {
         scenario.converge();
 
         assertThat(scenario.countRebuiltRanges(damaged)).isPositive();
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsIntactRowsUntilTheOnlySourceHasReadItsCopy(boolean isSourceDamaged) throws IOException {
-        var twoCopies = new Scenario(1, 2, 2);
-        List<SimulatedNode> nodes = twoCopies.cluster.getNodes();
+        var twoReplicas = new Scenario(1, 2, 2);
+        List<SimulatedNode> nodes = twoReplicas.cluster.getNodes();
         SimulatedNode rebuilding = nodes.getFirst();
         SimulatedNode source = nodes.getLast();
-        PartitionKey key = twoCopies.createKey(0);
-        twoCopies.writeToAll(key, twoCopies.createValue(0, 1));
-        nodes.forEach(twoCopies::flush);
+        PartitionKey key = twoReplicas.createKey(0);
+        twoReplicas.writeToAll(key, twoReplicas.createValue(0, 1));
+        nodes.forEach(twoReplicas::flush);
         List<Path> intactFiles = listSortedFiles(rebuilding);
-        twoCopies.writeToAll(twoCopies.createKey(1, 1), twoCopies.createValue(0, 2));
-        twoCopies.flush(rebuilding);
-        twoCopies.converge();
+        twoReplicas.writeToAll(twoReplicas.createKey(1, 1), twoReplicas.createValue(0, 2));
+        twoReplicas.flush(rebuilding);
+        twoReplicas.converge();
 
         if (isSourceDamaged) {
             listSortedFiles(source)
@@ -72,15 +72,15 @@ class RebuildTest {
         rebuilding.getProcess().getFileSystem().syncDirectory(lostFile.resolveSibling(""));
         rebuilding.getMachine().losePower();
         rebuilding.start();
-        twoCopies.simulation.runFor(Duration.ofSeconds(20));
-        assertThat(twoCopies.countRebuiltRanges(rebuilding)).isPositive();
+        twoReplicas.simulation.runFor(Duration.ofSeconds(20));
+        assertThat(twoReplicas.countRebuiltRanges(rebuilding)).isPositive();
         if (isSourceDamaged) {
-            nodes.forEach(node -> twoCopies.simulation.await(node.call(DataNode::overrideReadReadiness)));
+            nodes.forEach(node -> twoReplicas.simulation.await(node.call(DataNode::overrideReadReadiness)));
         }
-        twoCopies.converge();
-        nodes.forEach(node -> twoCopies.simulation.await(node.call(dataNode -> dataNode.repair(true))));
+        twoReplicas.converge();
+        nodes.forEach(node -> twoReplicas.simulation.await(node.call(dataNode -> dataNode.repair(true))));
 
-        twoCopies.requireAllCopies(key, 1);
+        twoReplicas.requireAllReplicas(key, 1);
     }
 
     private static List<Path> listSortedFiles(SimulatedNode node) {

@@ -42,7 +42,7 @@ class StorageFaultTest {
             scenario.damageAllRows(other);
             scenario.converge();
         }
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @ParameterizedTest
@@ -80,7 +80,7 @@ class StorageFaultTest {
         assertThat(listFiles("quarantined-").isEmpty()).isEqualTo(areDeleted);
         if (!hasOnlyCopy) {
             scenario.converge();
-            scenario.requireAllCopies(key, RowCodec.LARGE_VALUE_PERIOD);
+            scenario.requireAllReplicas(key, RowCodec.LARGE_VALUE_PERIOD);
         }
     }
 
@@ -101,7 +101,7 @@ class StorageFaultTest {
 
         assertThat(listFiles("quarantined-")).hasSize(isQuarantined ? 1 : 0);
         assertThat(listFiles("data-").contains(file)).isNotEqualTo(isQuarantined);
-        scenario.requireAllCopies(key, 1);
+        scenario.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -125,7 +125,7 @@ class StorageFaultTest {
         single.simulation.runFor(Duration.ofSeconds(10));
         single.compact(owner);
 
-        single.requireAllCopies(key, 1);
+        single.requireAllReplicas(key, 1);
     }
 
     @Test
@@ -143,7 +143,7 @@ class StorageFaultTest {
         assertThat(listFiles("data-")).isNotEmpty().allMatch(file -> disk.readFile(file).length < 2_000);
         absent.start();
         scenario.purge();
-        scenario.requireAllCopies(key);
+        scenario.requireAllReplicas(key);
     }
 
     private Atom createExpiringValue() {

@@ -1,6 +1,0 @@
-package dev.tutti.bench.load;
-
-import java.util.concurrent.CompletionStage;
-
-/** A request that has been sent; {@code completion} finishes after its answer was checked. */
-public record Operation(boolean isWrite, CompletionStage<?> completion) {}

@@ -1,0 +1,195 @@
+package dev.tutti.cli.shell;
+
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
+import com.datastax.oss.driver.api.core.DriverException;
+import com.datastax.oss.driver.api.core.cql.ColumnDefinitions;
+import com.datastax.oss.driver.api.core.cql.ResultSet;
+import com.datastax.oss.driver.api.core.cql.Row;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
+import com.datastax.oss.driver.api.core.servererrors.WriteTimeoutException;
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.cli.support.CommandLines;
+import dev.tutti.cli.support.Errors;
+import dev.tutti.cli.support.Quantities;
+import dev.tutti.cli.support.TextTable;
+import dev.tutti.cql.types.CqlType;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Runs CQL statements and the shell's own (CONSISTENCY, COPY, HELP), and prints their results. */
+final class ShellExecutor {
+    static final int PAGE_ROW_COUNT = 100;
+
+    private static final List<DefaultConsistencyLevel> CONSISTENCY_LEVELS = Arrays.stream(
+                    DefaultConsistencyLevel.values())
+            .filter(level -> level.name().matches("(LOCAL_)?(ONE|QUORUM)|TWO|THREE|ALL"))
+            .toList();
+    private static final Pattern DESCRIPTION = Pattern.compile("(?i)DESC(RIBE)?\\b");
+    private static final Pattern SELECTION = Pattern.compile("(?i)SELECT\\b");
+    private static final Pattern CHANGE = Pattern.compile("(?i)(ALTER|CREATE|DROP|REVOKE|TRUNCATE)\\b");
+
+    /** The driver discards the node's message for these errors. */
+    private static final String UNRESPONSIVE_NODE_ADVICE =
+            ". The change may need a node that does not answer; see tutti status."
+                    + " Repeat it once the node is back, or see tutti remove-node and cql.allow_changes_with_silent_nodes";
+
+    private static final String HELP =
+            """
+            End a CQL statement with a semicolon. Tab completes keywords and names. The shell adds:
+              CONSISTENCY [level]   show or set the consistency level
+              %s
+                                    import or export CSV; the options are %s
+              EXIT                  leave the shell""".formatted(CopyStatement.USAGE, String.join(", ", CopyStatement.OPTION_NAMES));
+
+    private final ShellSession shell;
+    private final PrintWriter output;
+    private final PrintWriter errorOutput;
+    private final BooleanSupplier nextPageConfirmation;
+    private ConsistencyLevel consistency = ConsistencyLevel.QUORUM;
+
+    /** {@code nextPageConfirmation} is asked between the pages of a result whether to continue. */
+    ShellExecutor(
+            ShellSession shell, PrintWriter output, PrintWriter errorOutput, BooleanSupplier nextPageConfirmation) {
+        this.shell = shell;
+        this.output = output;
+        this.errorOutput = errorOutput;
+        this.nextPageConfirmation = nextPageConfirmation;
+    }
+
+    static boolean isExit(String statement) {
+        return statement.equalsIgnoreCase("EXIT") || statement.equalsIgnoreCase("QUIT");
+    }
+
+    /** @throws CommandException if the statement fails */
+    void runStatement(String statement) {
+        String[] words = statement.split("\\s+", 2);
+        try {
+            switch (words[0].toUpperCase(Locale.ROOT)) {
+                case "HELP", "?" -> output.println(HELP);
+                case "CONSISTENCY" -> {
+                    if (words.length > 1) {
+                        consistency = parseConsistency(words[1]);
+                    }
+                    output.println("Consistency level is " + consistency.name() + ".");
+                }
+                case "COPY" -> runCopy(CopyStatement.parse(statement, shell));
+                default -> runQuery(statement);
+            }
+            // The next statement may delete what this one printed.
+            CommandLines.checkOutput(output);
+        } catch (DriverException | IOException e) {
+            throw new CommandException(
+                    Errors.describeError(e) + (needsUnresponsiveNode(statement, e) ? UNRESPONSIVE_NODE_ADVICE : ""), e);
+        } finally {
+            output.flush();
+        }
+    }
+
+    private static boolean needsUnresponsiveNode(String statement, Throwable failure) {
+        if (failure instanceof AllNodesFailedException failures) {
+            return failures.getAllErrors().values().stream()
+                    .flatMap(List::stream)
+                    .anyMatch(cause -> needsUnresponsiveNode(statement, cause));
+        }
+        return CHANGE.matcher(statement).lookingAt()
+                && (failure instanceof UnavailableException || failure instanceof WriteTimeoutException);
+    }
+
+    private static ConsistencyLevel parseConsistency(String name) {
+        return CONSISTENCY_LEVELS.stream()
+                .filter(level -> level.name().equalsIgnoreCase(name))
+                .findFirst()
+                .orElseThrow(() -> new CommandException(
+                        "unknown consistency level " + name + "; the levels are " + CONSISTENCY_LEVELS));
+    }
+
+    private void runCopy(CopyStatement copy) throws IOException {
+        CqlSession session = shell.getSession();
+        SchemaCheck.checkColumnsAreKnown(session, consistency, copy);
+        if (copy.isImport()) {
+            var writes = new PendingWrites(session, copy.file());
+            try {
+                long rowCount = new CsvImporter(session, consistency, copy, writes).importRows();
+                errorOutput.println(
+                        "Imported " + Quantities.formatCount(rowCount, "row") + " from " + copy.file() + ".");
+            } finally {
+                if (writes.hasAbandonedAttempt()) {
+                    shell.resetConnections();
+                }
+            }
+        } else {
+            long rowCount = CsvExporter.exportRows(session, consistency, copy);
+            errorOutput.println("Exported " + Quantities.formatCount(rowCount, "row") + " to " + copy.file() + ".");
+            if (!copy.hasHeader() && !copy.hasColumnList()) {
+                errorOutput.println("The columns are " + CopyStatement.joinNames(copy.columns()) + ".");
+            }
+        }
+    }
+
+    private void runQuery(String query) {
+        boolean isDescription = DESCRIPTION.matcher(query).lookingAt();
+        shell.reconnectAfterFailedRefresh();
+        ResultSet result = shell.getSession()
+                .execute(SimpleStatement.newInstance(query)
+                        .setIdempotent(isDescription || SELECTION.matcher(query).lookingAt())
+                        .setConsistencyLevel(consistency)
+                        .setPageSize(PAGE_ROW_COUNT));
+        shell.handleSuccess(query, result.getExecutionInfo());
+        result.getExecutionInfo().getWarnings().forEach(warning -> errorOutput.println("Warning: " + warning));
+        if (isDescription && result.getColumnDefinitions().contains("create_statement")) {
+            result.forEach(row -> output.println(row.getString("create_statement") + System.lineSeparator()));
+        } else if (result.getColumnDefinitions().size() > 0) {
+            printRows(result);
+        }
+    }
+
+    /**
+     * Prints one table per page, so that a result of any size needs constant memory. A schema change can give a page other
+     * columns, which begin a new table.
+     */
+    private void printRows(ResultSet result) {
+        var rows = result.iterator();
+        long rowCount = 0;
+        do {
+            // This fetches the page of the next row, whose columns the result then has.
+            var _ = rows.hasNext();
+            List<String> headers = listNames(result.getColumnDefinitions());
+            var table = new TextTable(headers);
+            for (int index = 0;
+                    index < PAGE_ROW_COUNT
+                            && rows.hasNext()
+                            && headers.equals(listNames(result.getColumnDefinitions()));
+                    index++, rowCount++) {
+                table.addRow(formatCells(rows.next()));
+            }
+            table.print(output);
+            output.println();
+            CommandLines.checkOutput(output);
+        } while (rows.hasNext() && nextPageConfirmation.getAsBoolean());
+        output.println("(" + Quantities.formatCount(rowCount, "row") + ")");
+    }
+
+    private static List<String> listNames(ColumnDefinitions columns) {
+        var names = new ArrayList<String>();
+        columns.forEach(column -> names.add(column.getName().asInternal()));
+        return names;
+    }
+
+    private static Object[] formatCells(Row row) {
+        List<CqlType> types = ColumnTypes.convertTypes(row.getColumnDefinitions());
+        return IntStream.range(0, row.size())
+                .mapToObj(column -> String.valueOf(ValueText.formatCell(row, column, types.get(column), false)))
+                .toArray();
+    }
+}

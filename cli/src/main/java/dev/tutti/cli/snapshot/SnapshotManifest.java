@@ -1,0 +1,163 @@
+package dev.tutti.cli.snapshot;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
+import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
+import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
+import dev.tutti.server.api.AdminException;
+import dev.tutti.server.api.AdminJson;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * The description of a snapshot. It gets its final name last, so a directory that has that name is complete.
+ *
+ * @param startTime ISO 8601; the snapshot holds every write acknowledged at QUORUM before it
+ * @param keyspaceNames the argument of --keyspace, sorted; empty if all keyspaces were requested
+ * @param savesRoles whether all roles were requested, and not only those of keyspaceNames
+ * @param parts have disjoint ranges
+ */
+record SnapshotManifest(
+        int formatVersion,
+        String id,
+        String startTime,
+        List<String> keyspaceNames,
+        boolean savesRoles,
+        Source source,
+        List<Part> parts) {
+    static final int FORMAT_VERSION = 2;
+
+    private static final String PARTIAL_PREFIX = "manifest";
+    private static final String PARTIAL_SUFFIX = ".partial";
+
+    /** The CRC32C of the compact JSON of all other properties. Earlier releases did not write it. */
+    private static final String CHECKSUM_PROPERTY = "checksum";
+
+    private record Header(int formatVersion) {}
+
+    static int readFormatVersion(Path file) throws IOException {
+        return readJson(file, Header.class).formatVersion();
+    }
+
+    static SnapshotManifest read(Path file) throws IOException {
+        int version = readFormatVersion(file);
+        if (version != FORMAT_VERSION) {
+            throw new CommandException(file + " has formatVersion=" + version + "; expected " + FORMAT_VERSION);
+        }
+        return decode(file, SnapshotManifest.class);
+    }
+
+    /** Decodes a manifest of any version, supplying the properties that earlier releases did not write. */
+    static <T> T decode(Path file, Class<T> type) throws IOException {
+        ObjectNode root = readJson(file, ObjectNode.class);
+        JsonNode checksum = root.remove(CHECKSUM_PROPERTY);
+        if (checksum != null && checksum.asLong(-1) != computeChecksum(root)) {
+            throw new CommandException(file + " is damaged or was edited: its checksum does not match");
+        }
+        root.putIfAbsent("keyspaceNames", root.arrayNode());
+        root.putIfAbsent("savesRoles", root.booleanNode(true));
+        for (JsonNode table : root.findParents("columns")) {
+            ((ObjectNode) table).putIfAbsent("columnDrops", root.arrayNode());
+            ((ObjectNode) table).putIfAbsent("timestampFloorMicros", root.numberNode(Long.MIN_VALUE));
+        }
+        root.findParents("replication")
+                .forEach(keyspace -> ((ObjectNode) keyspace).putIfAbsent("types", root.arrayNode()));
+        root.findParents("gcGraceSeconds")
+                .forEach(options -> ((ObjectNode) options).putIfAbsent("isInImportMode", root.booleanNode(false)));
+        return AdminJson.decode(AdminJson.encode(root), type);
+    }
+
+    static boolean hasChecksum(Path file) throws IOException {
+        return readJson(file, ObjectNode.class).has(CHECKSUM_PROPERTY);
+    }
+
+    private static <T> T readJson(Path file, Class<T> type) throws IOException {
+        try {
+            return AdminJson.decode(Files.readAllBytes(file), type);
+        } catch (AdminException e) {
+            throw new CommandException(file + " is damaged: " + e.getMessage(), e);
+        }
+    }
+
+    private static long computeChecksum(ObjectNode content) {
+        var checksum = new CRC32C();
+        checksum.update(AdminJson.encode(content));
+        return checksum.getValue();
+    }
+
+    SnapshotManifest withCatalog(Catalog catalog) {
+        return new SnapshotManifest(
+                formatVersion,
+                id,
+                startTime,
+                keyspaceNames,
+                savesRoles,
+                new Source(source.clusterId(), source.rangeCount(), catalog),
+                parts);
+    }
+
+    SnapshotManifest withParts(List<Part> newParts) {
+        return new SnapshotManifest(formatVersion, id, startTime, keyspaceNames, savesRoles, source, newParts);
+    }
+
+    /** Returns the ranges that no part has, for each keyspace that has any. */
+    List<KeyspaceRanges> listMissingRanges() {
+        var missing = new ArrayList<KeyspaceRanges>();
+        for (Keyspace keyspace : source.catalog().keyspaces()) {
+            var ranges = new BitSet();
+            ranges.set(0, source.rangeCount());
+            parts.forEach(part -> ranges.andNot(getRanges(part, keyspace.name())));
+            if (!ranges.isEmpty()) {
+                missing.add(new KeyspaceRanges(keyspace.name(), ranges.toByteArray()));
+            }
+        }
+        return missing;
+    }
+
+    static BitSet getRanges(Part part, String keyspaceName) {
+        return part.ranges().stream()
+                .filter(ranges -> ranges.keyspace().equals(keyspaceName))
+                .map(ranges -> BitSet.valueOf(ranges.rangeBits()))
+                .findFirst()
+                .orElseGet(BitSet::new);
+    }
+
+    long getSizeBytes() {
+        return parts.stream().mapToLong(Part::sizeBytes).sum();
+    }
+
+    void writeDurably(Path file) throws IOException {
+        Path directory = file.resolveSibling("");
+        // A temporary file is readable only by its owner, which suits the roles' password hashes.
+        Path partialFile = Files.createTempFile(directory, PARTIAL_PREFIX, PARTIAL_SUFFIX);
+        ObjectNode root = AdminJson.decode(AdminJson.encode(this), ObjectNode.class);
+        root.put(CHECKSUM_PROPERTY, computeChecksum(root));
+        Files.writeString(partialFile, AdminJson.format(root), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(directory);
+    }
+
+    /** Returns whether file is what a failed {@link #writeDurably} has left. */
+    static boolean isPartialFile(Path file) {
+        return file.getFileName().toString().matches(PARTIAL_PREFIX + "\\d+" + Pattern.quote(PARTIAL_SUFFIX));
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package dev.tutti.cluster;
+
+import dev.tutti.cluster.gossip.ClockMonitor;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.RangeTable;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * One node's view of the cluster, for operators.
+ *
+ * @param clockOffsetMicros this node's wall time minus the median of its peers'
+ * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
+ * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
+ * @param movingRangeCount the number of (keyspace, range) pairs that are moving
+ */
+public record MembershipStatus(
+        String clusterName,
+        UUID clusterId,
+        long epoch,
+        int localNodeId,
+        boolean isClockMeasured,
+        boolean isClockTrusted,
+        long clockOffsetMicros,
+        long clusterClockLagMicros,
+        boolean isAcceptorFenced,
+        int movingRangeCount,
+        List<Member> members) {
+
+    /**
+     * @param ownership the fraction of the ring of which the node holds a copy, in the keyspace where it is largest
+     * @param pendingBootstrapRangeCount the number of (keyspace, range) pairs that the node has yet to bootstrap
+     */
+    public record Member(
+            int id,
+            UUID hostId,
+            String address,
+            String rack,
+            NodeState state,
+            NodeStatus status,
+            boolean isAcceptor,
+            double ownership,
+            int pendingBootstrapRangeCount) {}
+
+    static MembershipStatus collect(ClusterService cluster, ClockMonitor clockMonitor, boolean isAcceptorFenced) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        int nodeIdLimit = metadata.getCheckpoint().topology().nextNodeId();
+        var maxOwnedCounts = new int[nodeIdLimit];
+        var pendingBootstrapCounts = new int[nodeIdLimit];
+        for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+            var ownedCounts = new int[nodeIdLimit];
+            for (RangeTable.Run<ReplicaSet> run : keyspace.replicaSets().getRuns()) {
+                Arrays.stream(run.value().current()).forEach(nodeId -> ownedCounts[nodeId] += run.length());
+                Arrays.stream(run.value().pendingBootstrap())
+                        .forEach(nodeId -> pendingBootstrapCounts[nodeId] += run.length());
+            }
+            Arrays.setAll(maxOwnedCounts, nodeId -> Math.max(maxOwnedCounts[nodeId], ownedCounts[nodeId]));
+        }
+        List<Member> members = metadata.getNodes().stream()
+                .map(node -> new Member(
+                        node.id(),
+                        node.hostId(),
+                        node.address(),
+                        node.rack(),
+                        node.state(),
+                        cluster.getNodeStatus(node.id()),
+                        metadata.getAcceptorIds().contains(node.id()),
+                        (double) maxOwnedCounts[node.id()] / metadata.getRangeCount(),
+                        pendingBootstrapCounts[node.id()]))
+                .toList();
+        return new MembershipStatus(
+                metadata.getIdentity().name(),
+                metadata.getIdentity().id(),
+                metadata.getEpoch(),
+                cluster.getLocalNodeId(),
+                clockMonitor.isMeasured(),
+                clockMonitor.isTrusted(),
+                clockMonitor.computeOffsetMicros(),
+                cluster.getClock().getLagMicros(),
+                isAcceptorFenced,
+                metadata.countRanges(ReplicaSet::isMoving),
+                members);
+    }
+}

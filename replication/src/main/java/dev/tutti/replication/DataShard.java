@@ -1,0 +1,89 @@
+package dev.tutti.replication;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.replication.convergence.ConvergenceService;
+import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.convergence.recovery.NodeDisk;
+import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.replica.ReplicaServer;
+import dev.tutti.replication.request.Coordinator;
+import dev.tutti.replication.request.NodeSuspicions;
+import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.replication.snapshot.CutParticipant;
+import dev.tutti.replication.verify.ShardVerifier;
+import dev.tutti.storage.StorageEngine;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** The parts of a node that run on one shard loop. */
+record DataShard(ShardContext context, Coordinator coordinator) {
+    /** Checks the shard's recovered storage against its peers before serving it. Call this on the shard's loop. */
+    static CompletableFuture<DataShard> start(
+            NodeEnvironment environment,
+            int index,
+            NodeSettings settings,
+            ClusterService cluster,
+            PacedScheduler scheduler,
+            StorageEngine storage,
+            NodeDisk disk,
+            NodeSuspicions suspicions) {
+        NodeEnvironment.Loop shardLoop = environment.shards().get(index);
+        EventLoop loop = shardLoop.eventLoop();
+        var rpc = new Rpc(loop, shardLoop.transport());
+        var metadata = new ShardMetadata(loop, cluster);
+        var convergence =
+                new ConvergenceService(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
+        metadata.addListener(convergence::onMetadataChanged);
+        var context =
+                new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
+        return convergence
+                .start()
+                .thenApply(_ -> serve(context, environment.shards().size(), settings, suspicions));
+    }
+
+    /** Call this on the shard's loop. */
+    List<HeldRanges> listHeldRanges() {
+        ClusterMetadata metadata = context.metadata().refresh();
+        int nodeId = context.cluster().getLocalNodeId();
+        var held = new ArrayList<HeldRanges>();
+        for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+            var ranges = new BitSet();
+            IntStream.range(0, metadata.getRangeCount())
+                    .filter(range -> keyspace.replicaSets().get(range).isCurrent(nodeId)
+                            && context.convergence().getReadReadiness(keyspace.id(), range) != ReadReadiness.NOT_READY)
+                    .forEach(ranges::set);
+            held.add(new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray()));
+        }
+        return held;
+    }
+
+    private static DataShard serve(
+            ShardContext context, int shardCount, NodeSettings settings, NodeSuspicions suspicions) {
+        long maxClockOffsetMicros =
+                TimeUnit.MICROSECONDS.convert(settings.cluster().maxClockOffset());
+        var replica = new Replica(context);
+        var hints = new HintService(
+                context,
+                replica,
+                settings.request().maxHintBytes(),
+                settings.convergence().sealMargin());
+        hints.start();
+        new ReplicaServer(context, replica).start();
+        new ShardVerifier(context).start();
+        new CutParticipant(context, replica.getBarrier()).start();
+        return new DataShard(
+                context,
+                new Coordinator(
+                        context, shardCount, replica, hints, suspicions, settings.request(), maxClockOffsetMicros));
+    }
+}

@@ -1,0 +1,173 @@
+package dev.tutti.replication.convergence.state;
+
+import dev.tutti.replication.convergence.Convergence;
+
+/**
+ * What a replica knows about one other replica of one range. It is not persisted, and is replaced when the replica set
+ * changes or the range is rebuilt. Confined to the shard's event loop.
+ */
+public final class ReplicaLink {
+    /** The import token that matches none. */
+    public static final long NO_TOKEN = 0;
+
+    public final RangeReplica replica;
+    public final PeerShard peer;
+
+    private long syncedHlcTime = Convergence.NO_WATERMARK;
+
+    /** The peer's {@link SourceFlags} when syncedHlcTime was reached. */
+    private int syncedFlags;
+
+    /** The {@link RestartTracker#getGeneration generation} in which the exchange that reached syncedHlcTime began. */
+    private long syncedGeneration;
+
+    private boolean hasTotalOffset;
+
+    /** The peer's write total minus the local one, at syncedHlcTime. It stays the same while both admit the same. */
+    private long totalOffset;
+
+    private long pulledImportToken = NO_TOKEN;
+    private long importToken;
+    private int runningThirdPartyImportCount;
+
+    /** The peer's {@link PeerShard#getOutageCount} when it last reported a recent completeHlcTime. */
+    private int caughtUpOutageCount = -1;
+
+    private int reportedFlags;
+    private long reportedCompleteHlcTime = Convergence.NO_WATERMARK;
+    private long reportedWatermark = Convergence.NO_WATERMARK;
+    private boolean isCurrent = true;
+
+    ReplicaLink(RangeReplica replica, PeerShard peer, long importToken) {
+        this.replica = replica;
+        this.peer = peer;
+        this.importToken = importToken;
+    }
+
+    public boolean isCurrent() {
+        return isCurrent;
+    }
+
+    void retire() {
+        isCurrent = false;
+    }
+
+    /**
+     * Returns the pair watermark: this replica has every atom that the peer admitted with an HLC time at or below it.
+     */
+    public long getSyncedHlcTime() {
+        return syncedHlcTime;
+    }
+
+    /** Returns whether the peer had the {@link SourceFlags} bit when the pair watermark was reached. */
+    public boolean wasSyncedAs(int flag) {
+        return SourceFlags.has(syncedFlags, flag);
+    }
+
+    /**
+     * Records that the replica has everything that the peer admitted up to HLC time. A lower HLC time replaces a higher
+     * one, since a peer whose disk was rolled back admits writes between the two.
+     *
+     * @param generation the {@link RestartTracker#getGeneration generation} before the request was sent
+     */
+    public void recordSync(long hlcTime, int peerFlags, long generation) {
+        syncedHlcTime = hlcTime;
+        syncedFlags = peerFlags;
+        syncedGeneration = generation;
+    }
+
+    /** Returns the HLC time up to which this link lets the replica's completeHlcTime rise. */
+    long getCompleteHlcTimeLimit() {
+        // A peer that lost an atom may have passed it to a third replica, and must get it back before it counts.
+        return wasSyncedAs(SourceFlags.INTACT) && syncedGeneration == peer.restarts.getGeneration()
+                ? syncedHlcTime
+                : Convergence.NO_WATERMARK;
+    }
+
+    /** Returns the HLC time up to which no pull over this link has anything left to do. */
+    public long getProgressHlcTime() {
+        return Math.max(syncedHlcTime, replica.getCompleteHlcTime());
+    }
+
+    /** Returns whether only a pull can advance the pair watermark, because the totals cannot be compared. */
+    public boolean needsPull() {
+        return !hasTotalOffset;
+    }
+
+    public void requirePull() {
+        hasTotalOffset = false;
+    }
+
+    public void setTotalOffset(long offset) {
+        hasTotalOffset = true;
+        totalOffset = offset;
+    }
+
+    /** Returns the peer's total at HLC time if both have admitted the same writes since the pair watermark. */
+    public long getExpectedTotal(long hlcTime) {
+        return replica.total.getValue(hlcTime) + totalOffset;
+    }
+
+    /** Returns the peer's import token when the last completed pull began. */
+    public long getPulledImportToken() {
+        return pulledImportToken;
+    }
+
+    public void setPulledImportToken(long token) {
+        pulledImportToken = token;
+    }
+
+    /** Changes whenever this replica imports from a third one, which can add atoms below the peer's pair watermark. */
+    public long getImportToken() {
+        return runningThirdPartyImportCount > 0 ? NO_TOKEN : importToken;
+    }
+
+    void replaceImportToken(long newToken) {
+        importToken = newToken;
+    }
+
+    public void recordThirdPartyImportStart() {
+        runningThirdPartyImportCount++;
+    }
+
+    public void recordThirdPartyImportEnd(long newToken) {
+        runningThirdPartyImportCount--;
+        importToken = newToken;
+    }
+
+    /** Records the peer's state of the range, as of the latest round. */
+    public void recordReport(int flags, long completeHlcTime, long watermark) {
+        reportedFlags = flags;
+        reportedCompleteHlcTime = completeHlcTime;
+        reportedWatermark = watermark;
+    }
+
+    /** Records that the peer's round did not describe the range at this replica's version. */
+    public void clearReportedFlags() {
+        reportedFlags = 0;
+    }
+
+    public boolean isReportedAs(int flag) {
+        return SourceFlags.has(reportedFlags, flag);
+    }
+
+    public long getReportedCompleteHlcTime() {
+        return reportedCompleteHlcTime;
+    }
+
+    public long getReportedWatermark() {
+        return reportedWatermark;
+    }
+
+    /** Returns whether the peer has reported a recent completeHlcTime since it was last unreachable. */
+    public boolean hasPeerCaughtUp() {
+        return caughtUpOutageCount == peer.getOutageCount();
+    }
+
+    public void recordPeerCaughtUp(long nowNanos) {
+        if (!hasPeerCaughtUp()) {
+            caughtUpOutageCount = peer.getOutageCount();
+            peer.recordCatchUpProgress(nowNanos);
+        }
+    }
+}

@@ -1,0 +1,221 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.EventLoop;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client request at its coordinator: admission, retries and the single outcome. Only a refusal before the first
+ * attempt says that nothing was sent. Confined to the coordinator's event loop.
+ */
+abstract class CoordinatedRequest<T> {
+    static final RequestFailure UNTRUSTED_CLOCK = RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
+
+    private static final RequestFailure CLOCK_CHECK_TIMEOUT = new RequestFailure.NotCoordinating(
+            "the write was not sent: requests.timeout expired while it waited for a peer's time, which it needs for a TTL,"
+                    + " a time function or a timestamp that the client did not give");
+
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
+    final Coordinator coordinator;
+    final ConsistencyLevel consistency;
+    final int range;
+
+    /** See {@link PauseGuard#readWallOriginMicros}. */
+    final long wallOriginMicros;
+
+    private final PartitionKey key;
+    private final long startNanos;
+    private int attemptCount;
+    private boolean hasPassedClockCheck;
+    private boolean isAwaitingClockCheck;
+    private @Nullable Attempt lastAttempt;
+    private @Nullable Cancellable deadlineTimer;
+
+    /** Null once finished: a replica's read may retain this request for long, and must not retain its caller's rows. */
+    private @Nullable RequestCallback<T> callback;
+
+    CoordinatedRequest(
+            Coordinator coordinator,
+            PartitionKey key,
+            long wallOriginMicros,
+            ConsistencyLevel consistency,
+            RequestCallback<T> callback) {
+        this.coordinator = coordinator;
+        this.key = key;
+        this.wallOriginMicros = wallOriginMicros;
+        this.consistency = consistency;
+        this.callback = callback;
+        range = Tokens.getRange(key.token(), coordinator.shard.metadata().get().getRangeCount());
+        startNanos = coordinator.shard.getMonotonicNanos();
+    }
+
+    /** Starts an attempt, or returns why none may start. aliveMask holds the replicas that are not known down. */
+    abstract @Nullable RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos);
+
+    /** Returns the client's message for a consistency level that was not met for the given cause. */
+    abstract String describeShortfall(String cause);
+
+    /** Returns whether the request, to which a replica has answered with result, could end differently at a later time. */
+    abstract boolean dependsOnTime(ReadResult result);
+
+    /** Returns the failure of a request that was sent by a clock that peers have since refuted. */
+    abstract RequestFailure describeUntrustedClock();
+
+    /** Returns the failure of a request that {@link #dependsOnTime} and gets no peer's time, or null if it may succeed. */
+    abstract @Nullable RequestFailure describeUnconfirmedClock();
+
+    /** Returns whether sending the request on route would do harm if this node had been paused with its clocks. */
+    boolean needsClockCheck(Route route) {
+        return false;
+    }
+
+    final boolean hasPassedClockCheck() {
+        return hasPassedClockCheck;
+    }
+
+    final void start() {
+        coordinator.inFlightCount++;
+        RequestFailure refusal = tryAttempt(startNanos);
+        if (refusal != null) {
+            fail(refusal);
+        }
+    }
+
+    /** Starts a further attempt, or ends the request with lastFailure or, if nothing was sent, with a new refusal. */
+    final void retry(RequestFailure lastFailure) {
+        long nowNanos = coordinator.shard.getMonotonicNanos();
+        boolean mayRetry = attemptCount < MAX_ATTEMPT_COUNT && nowNanos - startNanos < coordinator.timeoutNanos;
+        RequestFailure refusal = mayRetry && !isFinished() ? tryAttempt(nowNanos) : lastFailure;
+        if (refusal != null) {
+            fail(lastFailure.isOutcomeUnknown() ? lastFailure : refusal);
+        }
+    }
+
+    /** Makes attempt the one that the deadline ends. */
+    final void recordAttempt(Attempt attempt) {
+        if (attempt.startNanos != startNanos) {
+            enforceDeadline();
+        }
+        lastAttempt = isFinished() ? null : attempt;
+    }
+
+    /**
+     * Ends the request one timeout after its start. Call it once the request outlives its first attempt, whose own
+     * deadline is the same and needs no timer.
+     */
+    final void enforceDeadline() {
+        if (deadlineTimer == null && !isFinished()) {
+            long remainingNanos = startNanos + coordinator.timeoutNanos - coordinator.shard.getMonotonicNanos();
+            EventLoop loop = coordinator.shard.loop();
+            deadlineTimer = loop.schedule(Math.max(0, remainingNanos), () -> loop.runAfterBatch(this::expire));
+        }
+    }
+
+    private void expire() {
+        if (lastAttempt != null) {
+            lastAttempt.expire();
+        } else if (isAwaitingClockCheck) {
+            fail(CLOCK_CHECK_TIMEOUT);
+        }
+    }
+
+    private @Nullable RequestFailure tryAttempt(long nowNanos) {
+        if (!coordinator.shard.cluster().isClockTrusted()) {
+            return UNTRUSTED_CLOCK;
+        }
+        TableMetadata table = coordinator.shard.metadata().refresh().getTable(key.tableId());
+        if (table == null) {
+            return new RequestFailure.Invalid("the table was dropped or truncated during the request");
+        }
+        Route route = coordinator.routes.getRoute(table.keyspaceId(), range);
+        int aliveMask = getAliveMask(route);
+        if (!route.isSatisfied(consistency, aliveMask)) {
+            Route.Tally tally = route.countReplicas(consistency, aliveMask);
+            int requiredCount = tally.requiredCount();
+            int aliveCount = tally.count();
+            return new RequestFailure.Unavailable(
+                    requiredCount,
+                    aliveCount,
+                    "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
+                            + requiredCount + " are required"
+                            + (route.isMoving ? ", both before and after a move" : ""));
+        }
+        if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck(route) && coordinator.pauseGuard.hasPeers()) {
+            awaitClockCheck(route);
+            return null;
+        }
+        attemptCount++;
+        return startAttempt(table, route, aliveMask, nowNanos);
+    }
+
+    /** Starts over with the verdict. It waits even if this node counts as cut off, which may be from before a pause. */
+    private void awaitClockCheck(Route route) {
+        isAwaitingClockCheck = true;
+        enforceDeadline();
+        coordinator.pauseGuard.checkClock(wallOriginMicros, verdict -> {
+            isAwaitingClockCheck = false;
+            switch (verdict) {
+                case BEHIND -> fail(UNTRUSTED_CLOCK);
+                case CONFIRMED -> hasPassedClockCheck = true;
+                case UNANSWERED -> suspectRemoteReplicas(route);
+            }
+            retry(CLOCK_CHECK_TIMEOUT);
+        });
+    }
+
+    private void suspectRemoteReplicas(Route route) {
+        for (int slot = 0; slot < route.peers.length; slot++) {
+            if (slot != route.localSlot) {
+                coordinator.prober.suspectPeer(route.peers[slot]);
+            }
+        }
+    }
+
+    private int getAliveMask(Route route) {
+        int aliveMask = 0;
+        for (int slot = 0; slot < route.peers.length; slot++) {
+            if (slot == route.localSlot || coordinator.prober.isAlive(route.peers[slot])) {
+                aliveMask |= 1 << slot;
+            }
+        }
+        return aliveMask;
+    }
+
+    final boolean isFinished() {
+        return callback == null;
+    }
+
+    final void succeed(T result, long nowNanos) {
+        RequestCallback<T> recipient = finish();
+        if (recipient != null) {
+            coordinator.shard.scheduler().recordLatency(nowNanos, nowNanos - startNanos);
+            recipient.onSuccess(result);
+        }
+    }
+
+    final void fail(RequestFailure failure) {
+        RequestCallback<T> recipient = finish();
+        if (recipient != null) {
+            recipient.onFailure(failure);
+        }
+    }
+
+    /** Returns the callback, or null if the request had finished already. */
+    private @Nullable RequestCallback<T> finish() {
+        RequestCallback<T> recipient = callback;
+        if (recipient != null) {
+            callback = null;
+            lastAttempt = null;
+            if (deadlineTimer != null) {
+                deadlineTimer.cancel();
+            }
+            coordinator.inFlightCount--;
+        }
+        return recipient;
+    }
+}
