@@ -4,11 +4,11 @@ grammar Cql;
 
 options { caseInsensitive = true; }
 
-request: statement ';'* EOF;
+request: anyStatement ';'* EOF;
 
 typeRequest: type EOF;
 
-statement
+anyStatement
     : select | modification | batch | use | truncate | describe
     | createKeyspace | alterKeyspace | dropKeyspace | createTable | alterTable | dropTable
     | createType | alterType | dropType

@@ -1,7 +1,7 @@
 package dev.tutti.cql.connection;
 
 import dev.tutti.cql.execution.Failures;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
@@ -28,7 +28,7 @@ final class RetryGuard {
     }
 
     /** Returns the error for the statement with this text: one that no driver retries, if a retry is unsafe. */
-    CqlException convertError(Request request, String text, CqlException error) {
+    CqlException convertError(StatementAttempt attempt, String text, CqlException error) {
         if (!RETRIED_CODES.contains(error.getCode())) {
             return error;
         }
@@ -39,11 +39,11 @@ final class RetryGuard {
         }
         // Its retry keeps the timestamp, but may be the first request with one on its connection.
         if (driver == DriverKind.PYTHON
-                && request.mayBeOlderThan(MAX_RETRY_DELAY_NANOS)
+                && attempt.getContext().mayBeOlderThan(MAX_RETRY_DELAY_NANOS)
                 && StatementParser.isTruncateOrDrop(text)) {
             var failure = new RequestFailure.TimedOut(
                     1, 0, "this attempt was refused too late for a retry by the driver (" + error.getMessage() + ")");
-            return Failures.toWriteError(request, failure, Failures.WriteType.SIMPLE);
+            return Failures.toWriteError(attempt, failure, Failures.WriteType.SIMPLE);
         }
         return error;
     }

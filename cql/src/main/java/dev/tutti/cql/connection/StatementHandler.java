@@ -2,16 +2,16 @@ package dev.tutti.cql.connection;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.MalformedDataException;
-import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Planner;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultKind;
 import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.execution.StatementAttempt;
+import dev.tutti.cql.execution.StatementContext;
+import dev.tutti.cql.execution.StatementRunner;
 import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
@@ -25,7 +25,6 @@ import dev.tutti.cql.write.BatchPlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class StatementHandler {
     /** Longer text is compiled on another thread, because parsing takes up to 1 microsecond per character. */
     private static final int MAX_INLINE_TEXT_LENGTH = 4_096;
-
-    /** A compilation that has waited this long for memory is refused. */
-    private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final int LOGGED_BATCH = 0;
     private static final int UNLOGGED_BATCH = 1;
@@ -70,160 +66,142 @@ final class StatementHandler {
     /** Answers the request, now or later, whatever its body holds. */
     void handle(int flags, int streamId, int opcode, ByteReader body) {
         long requestIndex = preparedIds.noteRequest(streamId);
-        var request = new Request(session, streamId);
-        if (!request.tryAdmit()) {
+        var context = new StatementContext(session, streamId);
+        if (!context.tryAdmit()) {
             return;
         }
+        Planner planner;
         try {
-            request.reserveBody(body.remaining());
+            context.getMemory().reserveBody(body.remaining());
             if ((flags & Frame.TRACING_FLAG) != 0) {
-                request.addWarning("Tutti does not support tracing");
+                context.addWarning("Tutti does not support tracing");
             }
-            switch (opcode) {
-                case Frame.EXECUTE -> handleExecute(request, body);
-                case Frame.QUERY -> handleQuery(request, body);
-                case Frame.PREPARE -> handlePrepare(request, body, requestIndex);
-                default -> handleBatch(request, body);
-            }
-        } catch (MalformedDataException exception) {
-            request.fail(CqlException.malformed(exception));
-        } catch (RuntimeException | StackOverflowError exception) {
-            request.fail(exception);
+            planner = switch (opcode) {
+                case Frame.EXECUTE -> decodeExecute(context, body);
+                case Frame.QUERY -> decodeQuery(context, body);
+                case Frame.PREPARE -> decodePrepare(body, requestIndex);
+                default -> decodeBatch(context, body);
+            };
+        } catch (RuntimeException exception) {
+            context.refuse(
+                    exception instanceof MalformedDataException cause ? CqlException.malformed(cause) : exception);
+            return;
         }
+        StatementRunner.run(context, planner);
     }
 
-    private void handleExecute(Request request, ByteReader body) {
+    private Planner decodeExecute(StatementContext context, ByteReader body) {
         StatementId id = StatementId.read(body);
-        QueryOptions options = QueryOptions.read(body);
-        request.recordClientTimestamp(options.timestampMicros());
-        request.plan(new PreparedExecution(this, id, options));
+        context.setOptions(QueryOptions.read(body));
+        return new PreparedExecution(this, id);
     }
 
     /** Under the launcher's flags, creating a lambda that captures values is a native call; see journal/measurements/cpu-per-operation.md. */
-    private record PreparedExecution(StatementHandler handler, StatementId id, QueryOptions options)
-            implements Planner {
+    private record PreparedExecution(StatementHandler handler, StatementId id) implements Planner {
         @Override
-        public void accept(Request request) {
-            handler.executePrepared(request, id, options);
+        public void plan(StatementAttempt attempt) {
+            handler.executePrepared(attempt, id);
         }
 
         @Override
-        public CqlException convertError(Request request, CqlException error) {
+        public CqlException convertError(StatementAttempt attempt, CqlException error) {
             if (error.getCode() == ErrorCode.UNPREPARED) {
-                handler.unpreparedAttempts.recordUnprepared(request, id);
-                handler.service.getUnpreparedAttempts().recordUnprepared(request, id);
+                handler.unpreparedAttempts.recordUnprepared(attempt, id);
+                handler.service.getUnpreparedAttempts().recordUnprepared(attempt, id);
             }
             CompiledStatement statement = handler.statements.findCached(id.key());
-            return statement == null ? error : handler.retryGuard.convertError(request, statement.text(), error);
+            return statement == null ? error : handler.retryGuard.convertError(attempt, statement.text(), error);
         }
     }
 
     private record SimpleExecution(
-            StatementHandler handler, String text, @Nullable String keyspaceName, QueryOptions options)
-            implements Planner {
+            StatementHandler handler, String text, @Nullable String keyspaceName) implements Planner {
         @Override
-        public void accept(Request request) {
-            handler.executeSimple(request, text, keyspaceName, options);
+        public void plan(StatementAttempt attempt) {
+            handler.executeSimple(attempt, text, keyspaceName);
         }
 
         @Override
-        public CqlException convertError(Request request, CqlException error) {
-            return handler.retryGuard.convertError(request, text, error);
+        public CqlException convertError(StatementAttempt attempt, CqlException error) {
+            return handler.retryGuard.convertError(attempt, text, error);
         }
     }
 
-    private void executePrepared(Request request, StatementId id, QueryOptions options) {
+    private void executePrepared(StatementAttempt attempt, StatementId id) {
+        QueryOptions options = attempt.getOptions();
         CompiledStatement statement =
                 preparedIds.requireStatement(id, !options.skipsMetadata() || driver.prefersResultColumns(), false);
-        request.setOptions(options, id.resultVersion() == statement.id().resultVersion());
+        if (id.resultVersion() != statement.id().resultVersion()) {
+            attempt.requireResultMetadata();
+        }
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
         if (statement.plan().getKind() == RequestKind.OTHER) {
-            unpreparedAttempts.restoreSendTime(request, id);
-            service.getUnpreparedAttempts().restoreSendTime(request, id);
+            unpreparedAttempts.restoreSendTime(attempt, id);
+            service.getUnpreparedAttempts().restoreSendTime(attempt, id);
         }
-        execute(request, statement.plan(), values);
+        execute(attempt, statement.plan(), values);
     }
 
-    private void handleQuery(Request request, ByteReader body) {
+    private Planner decodeQuery(StatementContext context, ByteReader body) {
         String text = Wire.readLongString(body);
-        QueryOptions options = QueryOptions.read(body);
-        request.recordClientTimestamp(options.timestampMicros());
-        String keyspaceName = session.getKeyspaceName();
-        request.plan(new SimpleExecution(this, text, keyspaceName, options));
+        context.setOptions(QueryOptions.read(body));
+        return new SimpleExecution(this, text, session.getKeyspaceName());
     }
 
-    private void executeSimple(Request request, String text, @Nullable String keyspaceName, QueryOptions options) {
-        request.setOptions(options, true);
+    private void executeSimple(StatementAttempt attempt, String text, @Nullable String keyspaceName) {
+        QueryOptions options = attempt.getOptions();
         compile(
-                request,
+                attempt,
                 text.length(),
                 () -> statements.bindSimple(text, keyspaceName, options.values(), options.valueNames()),
-                bound -> execute(request, bound.plan(), bound.values()));
+                bound -> execute(attempt, bound.plan(), bound.values()));
     }
 
     /** Runs a compilation, off the loop if its text is long, and then the continuation on the loop. */
     private static <T> void compile(
-            Request request, long textLength, Supplier<T> compilation, Consumer<T> continuation) {
+            StatementAttempt attempt, long textLength, Supplier<T> compilation, Consumer<T> continuation) {
         if (textLength <= MAX_INLINE_TEXT_LENGTH) {
             continuation.accept(compilation.get());
         } else {
-            EventLoop loop = request.getShard().getLoop();
             long byteCount = StatementParser.estimateMemoryBytes(textLength);
-            request.continueAfter(
-                    loop.callReservedWithin(
-                            MemoryPool.SCRATCH,
-                            byteCount,
-                            MEMORY_TIMEOUT_NANOS,
-                            () -> request.getSession().isClosed()
-                                    ? CompletableFuture.failedFuture(Session.createClosedError())
-                                    : loop.submitBlocking(WorkClass.BACKGROUND, () -> compileOnWorker(compilation)),
-                            () -> CompletableFuture.failedFuture(CqlException.outOfMemory(byteCount))),
-                    continuation);
+            attempt.continueAfter(
+                    attempt.getContext().getMemory().compileOnWorker(byteCount, compilation), continuation);
         }
     }
 
-    /** An Error on a worker would stop the node. A compilation changes nothing, so it ends only its request. */
-    private static <T> T compileOnWorker(Supplier<T> compilation) {
-        try {
-            return compilation.get();
-        } catch (StackOverflowError error) {
-            throw new IllegalStateException("the compilation overflowed the stack", error);
-        }
+    private void execute(StatementAttempt attempt, Plan plan, byte[] @Nullable [] values) {
+        begin(attempt, plan.getKind(), plan.getDescription());
+        attempt.setValues(values);
+        plan.execute(attempt);
     }
 
-    private void execute(Request request, Plan plan, byte[] @Nullable [] values) {
-        begin(request, plan.getKind(), plan.getDescription());
-        request.setValues(values);
-        plan.execute(request);
-    }
-
-    private void begin(Request request, RequestKind kind, String description) {
-        request.describe(kind, description);
+    private void begin(StatementAttempt attempt, RequestKind kind, String description) {
+        attempt.getContext().describe(kind, description);
         if (kind != RequestKind.OTHER && service.isRefusingRequests()) {
             throw new CqlException(ErrorCode.IS_BOOTSTRAPPING, "The node is draining; nothing was executed");
         }
     }
 
-    private void handlePrepare(Request request, ByteReader body, long requestIndex) {
+    private Planner decodePrepare(ByteReader body, long requestIndex) {
         String text = Wire.readLongString(body);
         String keyspaceName = session.getKeyspaceName();
-        request.plan(planned -> prepare(planned, text, keyspaceName, requestIndex));
+        return attempt -> prepare(attempt, text, keyspaceName, requestIndex);
     }
 
-    private void prepare(Request request, String text, @Nullable String keyspaceName, long requestIndex) {
-        compile(request, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
-            CompletableFuture<Void> wait = preparedIds.checkPrepare(statement, request.getStreamId(), requestIndex);
+    private void prepare(StatementAttempt attempt, String text, @Nullable String keyspaceName, long requestIndex) {
+        compile(attempt, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
+            CompletableFuture<Void> wait =
+                    preparedIds.checkPrepare(statement, attempt.getContext().getStreamId(), requestIndex);
             if (wait != null) {
-                request.continueAfter(wait, _ -> prepare(request, text, keyspaceName, requestIndex));
+                attempt.continueAfter(wait, _ -> prepare(attempt, text, keyspaceName, requestIndex));
                 return;
             }
-            preparedIds.writePrepared(statement, request.beginResult(ResultKind.PREPARED));
-            request.complete();
+            attempt.complete(ResultKind.PREPARED, output -> preparedIds.writePrepared(statement, output));
         });
     }
 
-    private void handleBatch(Request request, ByteReader body) {
+    private Planner decodeBatch(StatementContext context, ByteReader body) {
         boolean isLogged = switch (body.readUnsignedByte()) {
             case LOGGED_BATCH -> true;
             case UNLOGGED_BATCH -> false;
@@ -236,21 +214,20 @@ final class StatementHandler {
         while (entries.size() < entryCount) {
             entries.add(readBatchEntry(body));
         }
-        QueryOptions options = QueryOptions.readForBatch(body);
-        request.recordClientTimestamp(options.timestampMicros());
-        request.plan(planned -> executeBatch(planned, isLogged, entries, options));
+        context.setOptions(QueryOptions.readForBatch(body));
+        return attempt -> executeBatch(attempt, isLogged, entries);
     }
 
-    private void executeBatch(Request request, boolean isLogged, List<BatchEntry> entries, QueryOptions options) {
-        begin(request, RequestKind.WRITE, BatchPlan.DESCRIPTION);
-        request.setOptions(options, false);
+    private void executeBatch(StatementAttempt attempt, boolean isLogged, List<BatchEntry> entries) {
+        begin(attempt, RequestKind.WRITE, BatchPlan.DESCRIPTION);
+
         List<Supplier<BoundStatement>> binders =
                 entries.stream().map(entry -> entry.resolver().get()).toList();
         compile(
-                request,
+                attempt,
                 entries.stream().mapToLong(BatchEntry::textLength).sum(),
                 () -> binders.stream().map(Supplier::get).toList(),
-                bound -> BatchPlan.executeAll(request, isLogged, bound));
+                bound -> BatchPlan.executeAll(attempt, isLogged, bound));
     }
 
     /**

@@ -1,6 +1,6 @@
 package dev.tutti.cql.connection;
 
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.statement.StatementId;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -12,18 +12,18 @@ final class UnpreparedAttempts {
 
     private final SequencedMap<UUID, Long> sendNanosByUnpreparedKey = new LinkedHashMap<>();
 
-    synchronized void recordUnprepared(Request request, StatementId id) {
-        sendNanosByUnpreparedKey.putIfAbsent(id.key(), request.getSendNanos());
+    synchronized void recordUnprepared(StatementAttempt attempt, StatementId id) {
+        sendNanosByUnpreparedKey.putIfAbsent(id.key(), attempt.getContext().getSendNanos());
         if (sendNanosByUnpreparedKey.size() > MAX_UNPREPARED_COUNT) {
             sendNanosByUnpreparedKey.pollFirstEntry();
         }
     }
 
     /** Makes the first execution of id after Unprepared count as sent with the attempt that got that error. */
-    synchronized void restoreSendTime(Request request, StatementId id) {
+    synchronized void restoreSendTime(StatementAttempt attempt, StatementId id) {
         Long sendNanos = sendNanosByUnpreparedKey.remove(id.key());
         if (sendNanos != null) {
-            request.recordEarlierAttempt(sendNanos);
+            attempt.getContext().recordEarlierAttempt(sendNanos);
         }
     }
 }

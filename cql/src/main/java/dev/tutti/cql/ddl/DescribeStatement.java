@@ -5,7 +5,7 @@ import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.DescribeContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
@@ -86,8 +86,8 @@ public final class DescribeStatement {
         private static final long VALUE_OVERHEAD_BYTES = 48;
 
         @Override
-        public void execute(Request request) {
-            request.completeWithRows(columns, rows);
+        public void execute(StatementAttempt attempt) {
+            attempt.completeWithRows(columns, rows);
         }
 
         @Override

@@ -13,7 +13,7 @@ import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.execution.Failures;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.replication.request.RequestFailure;
@@ -34,22 +34,22 @@ final class EpochApplicationBarrier {
 
     private EpochApplicationBarrier() {}
 
-    /** Runs continuation on the request's loop unless the change needs a member that is unresponsive. */
-    static void checkMembers(Request request, MetadataChange change, Runnable continuation) {
-        ClusterMetadata planned = request.getPlannedMetadata();
+    /** Runs continuation on the shard's loop unless the change needs a member that is unresponsive. */
+    static void checkMembers(StatementAttempt attempt, MetadataChange change, Runnable continuation) {
+        ClusterMetadata planned = attempt.getPlannedMetadata();
         boolean isPending = !ChangeScope.of(change)
-                .findPendingChanges(MetadataEditor.previewChange(planned, change, request.readWallMicros()))
+                .findPendingChanges(MetadataEditor.previewChange(planned, change, attempt.readWallMicros()))
                 .isEmpty();
-        boolean isRequested = isAtAll(request)
+        boolean isRequested = isAtAll(attempt)
                 && (isPending || !selectAffectedKeyspaces(change, planned).isEmpty());
         // A revocation is decided even so, since it then holds on the other members.
-        boolean isRequired = isPending && !(change instanceof RoleChange) && !allowsUnresponsiveNodes(request);
+        boolean isRequired = isPending && !(change instanceof RoleChange) && !allowsUnresponsiveNodes(attempt);
         if (!isRequested && !isRequired) {
             continuation.run();
             return;
         }
-        request.continueAfter(
-                request.getShard().getCluster().findUnresponsiveMembers(planned.getEpoch()), unresponsive -> {
+        attempt.continueAfter(
+                attempt.getShard().getCluster().findUnresponsiveMembers(planned.getEpoch()), unresponsive -> {
                     if (!unresponsive.isEmpty()) {
                         int memberCount = Math.max(planned.getNodes().size(), unresponsive.size());
                         String message = "Nothing was changed: " + (isRequired ? "" : "at consistency level ALL ")
@@ -61,7 +61,7 @@ final class EpochApplicationBarrier {
                                         : "");
                         var failure =
                                 new RequestFailure.Unavailable(memberCount, memberCount - unresponsive.size(), message);
-                        refuseChange(request, change, Failures.toReadError(request, failure));
+                        refuseChange(attempt, change, Failures.toReadError(attempt, failure));
                     } else {
                         continuation.run();
                     }
@@ -72,49 +72,53 @@ final class EpochApplicationBarrier {
      * Answers with refusal, unless the request may be a driver's repeat of one that has invalidated writes or still
      * can. The application sees only the last answer, which must then leave the outcome unknown.
      */
-    static void refuseChange(Request request, MetadataChange change, CqlException refusal) {
+    static void refuseChange(StatementAttempt attempt, MetadataChange change, CqlException refusal) {
         ChangeScope scope = ChangeScope.of(change);
         if (!scope.mayVoid() || change instanceof RoleChange) {
-            request.fail(refusal);
+            attempt.fail(refusal);
             return;
         }
-        ClusterService cluster = request.getShard().getCluster();
+        ClusterService cluster = attempt.getShard().getCluster();
         List<ChangeIntent> intents = cluster.getMetadata().getIntents().stream()
                 .filter(intent -> intent.coversAnyPath(scope.paths()))
                 .toList();
-        request.continueAfter(cluster.waitUntilIntentsEnd(intents), haveEnded -> {
+        attempt.continueAfter(cluster.waitUntilIntentsEnd(intents), haveEnded -> {
             if (haveEnded && scope.findPendingChanges(cluster.getMetadata()).isEmpty()) {
                 throw refusal;
             }
             throw createTimeout(
-                    request,
+                    attempt,
                     "an earlier attempt or statement " + (haveEnded ? "has changed" : "may still change")
                             + " the same object, and this attempt was refused (" + refusal.getMessage() + ")");
         });
     }
 
     /** Returns whether a schema change that invalidates writes needs the answer of every member. */
-    static boolean requiresAllMembers(Request request) {
-        return isAtAll(request) || !allowsUnresponsiveNodes(request);
+    static boolean requiresAllMembers(StatementAttempt attempt) {
+        return isAtAll(attempt) || !allowsUnresponsiveNodes(attempt);
     }
 
-    private static boolean isAtAll(Request request) {
+    private static boolean isAtAll(StatementAttempt attempt) {
         return QueryOptions.CONSISTENCY_NAMES
-                .get(request.getOptions().consistencyCode())
+                .get(attempt.getOptions().consistencyCode())
                 .equals("ALL");
     }
 
-    private static boolean allowsUnresponsiveNodes(Request request) {
-        return request.getShard().getSettings().allowChangesWithSilentNodes();
+    private static boolean allowsUnresponsiveNodes(StatementAttempt attempt) {
+        return attempt.getShard().getSettings().allowChangesWithSilentNodes();
     }
 
     /**
-     * Runs continuation on the request's loop once the outcome of change is in force; otherwise answers the request.
+     * Runs continuation on the shard's loop once the outcome of change is in force; otherwise answers the request.
      *
      * @param latest contains the change, or is at least the epoch against which it was rejected
      */
     static void waitUntilInForce(
-            Request request, MetadataChange change, ClusterMetadata latest, boolean isApplied, Runnable continuation) {
+            StatementAttempt attempt,
+            MetadataChange change,
+            ClusterMetadata latest,
+            boolean isApplied,
+            Runnable continuation) {
         ChangeScope scope = ChangeScope.of(change);
         List<PendingChange> pendingChanges = scope.findPendingChanges(latest);
         List<KeyspaceMetadata> keyspaces = isApplied ? selectAffectedKeyspaces(change, latest) : List.of();
@@ -133,30 +137,31 @@ final class EpochApplicationBarrier {
                 : streamReplicaGroups(keyspaces).filter(nodeIds -> nodeIds.size() > 1);
         // The holder of a revoked right chooses the consistency level, so quorums never suffice for a revocation.
         boolean needsAllMembers =
-                isAtAll(request) || (isPending && (isRoleChange || !allowsUnresponsiveNodes(request)));
-        waitForEpochApplication(request, replicaGroups.toList(), latest.getEpoch(), needsAllMembers, continuation);
+                isAtAll(attempt) || (isPending && (isRoleChange || !allowsUnresponsiveNodes(attempt)));
+        waitForEpochApplication(attempt, replicaGroups.toList(), latest.getEpoch(), needsAllMembers, continuation);
     }
 
     private static void waitForEpochApplication(
-            Request request,
+            StatementAttempt attempt,
             List<List<Integer>> replicaGroups,
             long epoch,
             boolean needsAllMembers,
             Runnable continuation) {
-        ClusterService cluster = request.getShard().getCluster();
+        ClusterService cluster = attempt.getShard().getCluster();
         var epochApplication = (needsAllMembers
                         ? cluster.waitUntilMembersApplyEpoch(epoch)
                         : cluster.waitUntilQuorumsApplyEpoch(replicaGroups, epoch))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(createTimeout(
-                        request, String.valueOf(Futures.unwrap(failure).getMessage()))));
-        request.continueAfter(epochApplication, unresponsive -> {
+                        attempt, String.valueOf(Futures.unwrap(failure).getMessage()))));
+        attempt.continueAfter(epochApplication, unresponsive -> {
             if (!unresponsive.isEmpty()) {
                 String cause = describeNodes(unresponsive) + " did not confirm the change";
                 if (needsAllMembers) {
-                    throw createTimeout(request, cause + ", which holds on the others" + REMEDY);
+                    throw createTimeout(attempt, cause + ", which holds on the others" + REMEDY);
                 }
-                request.addWarning(cause + ". A node that runs but is cut off serves levels below QUORUM without it"
-                        + " until it reconnects; at consistency level ALL such a change is refused");
+                attempt.getContext()
+                        .addWarning(cause + ". A node that runs but is cut off serves levels below QUORUM without it"
+                                + " until it reconnects; at consistency level ALL such a change is refused");
             }
             continuation.run();
         });
@@ -190,7 +195,7 @@ final class EpochApplicationBarrier {
     }
 
     /** No driver repeats a statement after this error, whereas the Python driver does after TruncateError. */
-    private static CqlException createTimeout(Request request, String cause) {
-        return Failures.toWriteError(request, new RequestFailure.TimedOut(1, 0, cause), Failures.WriteType.SIMPLE);
+    private static CqlException createTimeout(StatementAttempt attempt, String cause) {
+        return Failures.toWriteError(attempt, new RequestFailure.TimedOut(1, 0, cause), Failures.WriteType.SIMPLE);
     }
 }

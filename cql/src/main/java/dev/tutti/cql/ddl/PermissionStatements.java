@@ -53,13 +53,13 @@ public final class PermissionStatements {
         RoleChange change = statement.GRANT() == null
                 ? new RoleChange.RevokePermissions(roleName, grants)
                 : new RoleChange.GrantPermissions(roleName, grants);
-        return request -> {
-            RoleStatements.checkSuperuser(request, "grant and revoke permissions");
+        return attempt -> {
+            RoleStatements.checkSuperuser(attempt, "grant and revoke permissions");
             if (keyspaceName != null
-                    && request.getShard().getCluster().getMetadata().getKeyspace(keyspaceName) == null) {
+                    && attempt.getShard().getCluster().getMetadata().getKeyspace(keyspaceName) == null) {
                 throw CqlException.invalid("Keyspace " + keyspaceName + " does not exist");
             }
-            RoleStatements.propose(request, change, null);
+            RoleStatements.propose(attempt, change, null);
         };
     }
 
@@ -70,9 +70,9 @@ public final class PermissionStatements {
         String keyspaceName = hasResource ? findKeyspaceName(statement.resource()) : null;
         Predicate<Grant> isSelected = grant ->
                 !hasResource || grant.keyspace() == null || grant.keyspace().equals(keyspaceName);
-        return request -> request.completeWithRows(
+        return attempt -> attempt.completeWithRows(
                 PERMISSION_COLUMNS,
-                RoleStatements.selectVisibleRoles(request, roleName)
+                RoleStatements.selectVisibleRoles(attempt, roleName)
                         .flatMap(role -> role.grants().stream()
                                 .filter(isSelected)
                                 .flatMap(grant -> createRows(role.name(), grant, permissions)))

@@ -8,7 +8,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.execution.Failures;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.replication.request.RequestFailure;
@@ -22,77 +22,77 @@ final class Proposals {
     private Proposals() {}
 
     /**
-     * Proposes change. Once it is decided and in force, onDecided continues on the request's loop; otherwise the request is answered.
+     * Proposes change. Once it is decided and in force, onDecided continues on the shard's loop; otherwise the request is answered.
      *
      * @param ignoredReason the rejection that IF [NOT] EXISTS turns into success, or null
      */
     static void propose(
-            Request request,
+            StatementAttempt attempt,
             MetadataChange change,
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
-        long timestamp = request.getOptions().timestampMicros();
+        long timestamp = attempt.getOptions().timestampMicros();
         MetadataChange identified =
                 change instanceof SchemaChange schemaChange && timestamp != QueryOptions.NO_TIMESTAMP
                         ? schemaChange.withClientTimestamp(timestamp)
                         : change;
         EpochApplicationBarrier.checkMembers(
-                request, identified, () -> submitChange(request, identified, ignoredReason, onDecided));
+                attempt, identified, () -> submitChange(attempt, identified, ignoredReason, onDecided));
     }
 
     private static void submitChange(
-            Request request,
+            StatementAttempt attempt,
             MetadataChange change,
             @Nullable Reason ignoredReason,
             Consumer<ClusterMetadata> onDecided) {
-        ClusterService cluster = request.getShard().getCluster();
-        long sendNanos = request.getSendNanos();
+        ClusterService cluster = attempt.getShard().getCluster();
+        long sendNanos = attempt.getContext().getSendNanos();
         Consumer<ClusterMetadata> precondition =
-                createRoleCheck(request).andThen(latest -> cluster.requireNoLaterChange(change, latest, sendNanos));
+                createRoleCheck(attempt).andThen(latest -> cluster.requireNoLaterChange(change, latest, sendNanos));
         CompletableFuture<ClusterMetadata> proposal = change instanceof SchemaChange schemaChange
                 ? cluster.proposeWithIntent(
                         schemaChange,
                         precondition,
-                        EpochApplicationBarrier.requiresAllMembers(request),
+                        EpochApplicationBarrier.requiresAllMembers(attempt),
                         sendNanos,
-                        request.getPlannedMetadata())
+                        attempt.getPlannedMetadata())
                 : cluster.propose(change, precondition);
         CompletableFuture<Runnable> nextStep = proposal.handle((decided, failure) -> failure == null
                 ? () -> EpochApplicationBarrier.waitUntilInForce(
-                        request, change, decided, true, () -> onDecided.accept(decided))
-                : () -> handleFailure(request, change, ignoredReason, Futures.unwrap(failure)));
-        request.continueAfter(nextStep, Runnable::run);
+                        attempt, change, decided, true, () -> onDecided.accept(decided))
+                : () -> handleFailure(attempt, change, ignoredReason, Futures.unwrap(failure)));
+        attempt.continueAfter(nextStep, Runnable::run);
     }
 
     /** A rejection such as "does not exist" tells the client that an earlier drop is complete, so it waits too. */
     private static void handleFailure(
-            Request request, MetadataChange change, @Nullable Reason ignoredReason, Throwable failure) {
+            StatementAttempt attempt, MetadataChange change, @Nullable Reason ignoredReason, Throwable failure) {
         if (!(failure instanceof ChangeFailedException rejection)) {
-            request.fail(failure);
+            attempt.fail(failure);
         } else if (rejection.getReason() == Reason.UNAVAILABLE) {
-            request.recordRefusedChange();
-            EpochApplicationBarrier.refuseChange(request, change, toError(request, change, rejection));
+            attempt.getContext().recordRefusedChange();
+            EpochApplicationBarrier.refuseChange(attempt, change, toError(attempt, change, rejection));
         } else if (rejection.getReason() == Reason.OUTCOME_UNKNOWN) {
-            request.fail(toError(request, change, rejection));
+            attempt.fail(toError(attempt, change, rejection));
         } else {
             if (rejection.getReason() == Reason.UNSAFE) {
-                request.recordRefusedChange();
+                attempt.getContext().recordRefusedChange();
             }
             EpochApplicationBarrier.waitUntilInForce(
-                    request,
+                    attempt,
                     change,
-                    request.getShard().getCluster().getMetadata(),
+                    attempt.getShard().getCluster().getMetadata(),
                     false,
                     rejection.getReason() == ignoredReason
-                            ? request::completeWithVoid
-                            : () -> request.fail(toError(request, change, rejection)));
+                            ? attempt::completeWithVoid
+                            : () -> attempt.fail(toError(attempt, change, rejection)));
         }
     }
 
     /** The statement was authorized by this node's roles, which may be older than those that the change follows. */
-    private static Consumer<ClusterMetadata> createRoleCheck(Request request) {
-        String roleName = request.getSession().getRoleName();
-        ClusterMetadata planned = request.getPlannedMetadata();
+    private static Consumer<ClusterMetadata> createRoleCheck(StatementAttempt attempt) {
+        String roleName = attempt.getSession().getRoleName();
+        ClusterMetadata planned = attempt.getPlannedMetadata();
         return latest -> {
             if (roleName != null && !Objects.equals(latest.getRole(roleName), planned.getRole(roleName))) {
                 throw new ChangeFailedException(
@@ -102,7 +102,8 @@ final class Proposals {
         };
     }
 
-    private static CqlException toError(Request request, MetadataChange change, ChangeFailedException rejection) {
+    private static CqlException toError(
+            StatementAttempt attempt, MetadataChange change, ChangeFailedException rejection) {
         String message = String.valueOf(rejection.getMessage());
         return switch (rejection.getReason()) {
             case ALREADY_EXISTS ->
@@ -113,12 +114,12 @@ final class Proposals {
                     default -> CqlException.invalid(message);
                 };
             case NOT_FOUND, INVALID, UNSAFE -> CqlException.invalid(message);
-            case UNAVAILABLE -> toWriteError(request, new RequestFailure.Unavailable(1, 0, message));
-            case OUTCOME_UNKNOWN -> toWriteError(request, new RequestFailure.TimedOut(1, 0, message));
+            case UNAVAILABLE -> toWriteError(attempt, new RequestFailure.Unavailable(1, 0, message));
+            case OUTCOME_UNKNOWN -> toWriteError(attempt, new RequestFailure.TimedOut(1, 0, message));
         };
     }
 
-    private static CqlException toWriteError(Request request, RequestFailure failure) {
-        return Failures.toWriteError(request, failure, Failures.WriteType.SIMPLE);
+    private static CqlException toWriteError(StatementAttempt attempt, RequestFailure failure) {
+        return Failures.toWriteError(attempt, failure, Failures.WriteType.SIMPLE);
     }
 }

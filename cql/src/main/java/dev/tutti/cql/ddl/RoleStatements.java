@@ -9,8 +9,8 @@ import dev.tutti.core.runtime.Futures;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.execution.ColumnSpec;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.AlterRoleContext;
 import dev.tutti.cql.parser.CqlParser.CreateRoleContext;
 import dev.tutti.cql.parser.CqlParser.DropRoleContext;
@@ -72,13 +72,13 @@ public final class RoleStatements {
         checkNotAdministrator(name);
         Options options = Options.parse(statement.property());
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
-        return request -> {
-            checkSuperuser(request, "create roles");
-            request.continueAfter(hashPassword(options, null), hash -> {
-                checkSuperuser(request, "create roles");
+        return attempt -> {
+            checkSuperuser(attempt, "create roles");
+            attempt.continueAfter(hashPassword(options, null), hash -> {
+                checkSuperuser(attempt, "create roles");
                 String stored = options.applyTo(Credentials.NONE, hash).encode();
                 var change = new RoleChange.CreateRole(name, stored, Boolean.TRUE.equals(options.isSuperuser()));
-                propose(request, change, ignoredReason);
+                propose(attempt, change, ignoredReason);
             });
         };
     }
@@ -103,57 +103,57 @@ public final class RoleStatements {
         checkNotAdministrator(name);
         Options options = Options.parse(statement.property());
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
-        return request -> {
-            checkMayAlter(request, name, options);
-            Role role = request.getPlannedMetadata().getRole(name);
-            request.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
+        return attempt -> {
+            checkMayAlter(attempt, name, options);
+            Role role = attempt.getPlannedMetadata().getRole(name);
+            attempt.continueAfter(hashPassword(options, Credentials.of(role).passwordHash()), hash -> {
                 // The client's role may have been dropped, replaced or demoted during the hashing.
-                checkMayAlter(request, name, options);
-                if (name.equals(request.getSession().getRoleName())) {
-                    hash.ifPresent(request.getSession()::acceptPasswordHash);
+                checkMayAlter(attempt, name, options);
+                if (name.equals(attempt.getSession().getRoleName())) {
+                    hash.ifPresent(attempt.getSession()::acceptPasswordHash);
                 }
                 Credentials current = Credentials.of(
-                        request.getShard().getCluster().getMetadata().getRole(name));
+                        attempt.getShard().getCluster().getMetadata().getRole(name));
                 boolean keepsCredentials = hash.isEmpty() && options.canLogIn() == null;
                 String stored =
                         keepsCredentials ? null : options.applyTo(current, hash).encode();
                 String expected = keepsCredentials ? null : current.encode();
                 propose(
-                        request,
+                        attempt,
                         new RoleChange.AlterRole(name, stored, options.isSuperuser(), expected),
                         ignoredReason);
             });
         };
     }
 
-    private static void checkMayAlter(Request request, String name, Options options) {
-        request.getSession().checkLogin();
-        boolean isOwnRole = name.equals(request.getSession().getRoleName());
+    private static void checkMayAlter(StatementAttempt attempt, String name, Options options) {
+        attempt.getSession().checkLogin();
+        boolean isOwnRole = name.equals(attempt.getSession().getRoleName());
         if (isOwnRole && options.isSuperuser() != null) {
             throw CqlException.unauthorized("A role cannot change its own superuser status");
         }
         if (!isOwnRole || options.canLogIn() != null) {
-            checkSuperuser(request, "alter roles");
+            checkSuperuser(attempt, "alter roles");
         }
     }
 
     public Plan compileDrop(DropRoleContext statement) {
         String name = Syntax.getRoleName(statement.roleName());
         Reason ignoredReason = SchemaStatements.getIgnoredReason(statement);
-        return request -> {
-            checkSuperuser(request, "drop roles");
-            if (name.equals(request.getSession().getRoleName())) {
+        return attempt -> {
+            checkSuperuser(attempt, "drop roles");
+            if (name.equals(attempt.getSession().getRoleName())) {
                 throw CqlException.invalid("Cannot drop the role that is logged in: " + name);
             }
-            propose(request, new RoleChange.DropRole(name), ignoredReason);
+            propose(attempt, new RoleChange.DropRole(name), ignoredReason);
         };
     }
 
     public Plan compileList(ListRolesContext statement) {
         String name = statement.roleName() == null ? null : Syntax.getRoleName(statement.roleName());
-        return request -> request.completeWithRows(
+        return attempt -> attempt.completeWithRows(
                 ROLE_COLUMNS,
-                selectVisibleRoles(request, name)
+                selectVisibleRoles(attempt, name)
                         .map(role -> List.of(
                                 Values.ofText(role.name()),
                                 Values.ofBoolean(role.isSuperuser()),
@@ -162,11 +162,11 @@ public final class RoleStatements {
     }
 
     /** Returns the named role, or without a name all that the client may see, in ascending order of name. */
-    static Stream<Role> selectVisibleRoles(Request request, @Nullable String name) {
-        Session session = request.getSession();
-        ClusterMetadata metadata = request.getShard().getCluster().getMetadata();
+    static Stream<Role> selectVisibleRoles(StatementAttempt attempt, @Nullable String name) {
+        Session session = attempt.getSession();
+        ClusterMetadata metadata = attempt.getShard().getCluster().getMetadata();
         if (name != null && !name.equals(session.getRoleName())) {
-            checkSuperuser(request, "list other roles");
+            checkSuperuser(attempt, "list other roles");
             if (metadata.getRole(name) == null) {
                 throw CqlException.invalid("Role " + name + " does not exist");
             }
@@ -190,12 +190,12 @@ public final class RoleStatements {
                         "Cannot hash the password: " + Futures.unwrap(failure).getMessage())));
     }
 
-    static void propose(Request request, RoleChange change, @Nullable Reason ignoredReason) {
-        Proposals.propose(request, change, ignoredReason, _ -> request.completeWithVoid());
+    static void propose(StatementAttempt attempt, RoleChange change, @Nullable Reason ignoredReason) {
+        Proposals.propose(attempt, change, ignoredReason, _ -> attempt.completeWithVoid());
     }
 
-    static void checkSuperuser(Request request, String action) {
-        if (!request.getSession().isSuperuser()) {
+    static void checkSuperuser(StatementAttempt attempt, String action) {
+        if (!attempt.getSession().isSuperuser()) {
             throw CqlException.unauthorized("Only a superuser may " + action);
         }
     }

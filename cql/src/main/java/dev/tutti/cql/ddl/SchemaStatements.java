@@ -7,8 +7,8 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Permission;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultKind;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.AddColumnsContext;
 import dev.tutti.cql.parser.CqlParser.AlterKeyspaceContext;
 import dev.tutti.cql.parser.CqlParser.AlterOptionsContext;
@@ -73,9 +73,9 @@ public final class SchemaStatements {
                 compilation.getCatalog().checkKeyspaceExists(name);
             }
             compilation.checkModifiable(name);
-            return request -> {
-                request.getSession().checkPermission(name, Permission.ADMIN);
-                request.completeWithVoid();
+            return attempt -> {
+                attempt.getSession().checkPermission(name, Permission.ADMIN);
+                attempt.completeWithVoid();
             };
         }
         String dataCenter = compilation.getCatalog().getDataCenter();
@@ -176,10 +176,10 @@ public final class SchemaStatements {
     public Plan compileTruncate(TruncateContext statement) {
         Table table = compilation.requireTable(statement.tableName());
         compilation.checkModifiable(table.getKeyspaceName());
-        return request -> {
-            request.getSession().checkPermission(table.getKeyspaceName(), Permission.WRITE);
+        return attempt -> {
+            attempt.getSession().checkPermission(table.getKeyspaceName(), Permission.WRITE);
             var change = new SchemaChange.TruncateTable(table.getKeyspaceName(), table.getName());
-            Proposals.propose(request, change, null, _ -> request.completeWithVoid());
+            Proposals.propose(attempt, change, null, _ -> attempt.completeWithVoid());
         };
     }
 
@@ -207,25 +207,24 @@ public final class SchemaStatements {
     }
 
     /** Tells a client that turns on import mode of the timestamps that stay refused. */
-    private static void warnOfTimestampFloor(Request request, SchemaChange change, ClusterMetadata decided) {
+    private static void warnOfTimestampFloor(StatementAttempt attempt, SchemaChange change, ClusterMetadata decided) {
         if (change instanceof SchemaChange.AlterTableOptions alteration
                 && Boolean.TRUE.equals(alteration.isInImportMode())) {
             TableMetadata table = decided.getTable(alteration.keyspace(), alteration.table());
             if (table != null && table.gracePolicy().timestampFloorMicros() != Long.MIN_VALUE) {
-                request.addWarning(table.gracePolicy().explainRefusal(Long.MIN_VALUE));
+                attempt.getContext().addWarning(table.gracePolicy().explainRefusal(Long.MIN_VALUE));
             }
         }
     }
 
     Plan createPlan(SchemaChange change, SchemaEvent event, @Nullable Reason ignoredReason, List<String> warnings) {
         compilation.checkModifiable(event.keyspaceName());
-        return request -> {
-            request.getSession().checkPermission(event.keyspaceName(), Permission.ADMIN);
-            warnings.forEach(request::addWarning);
-            Proposals.propose(request, change, ignoredReason, decided -> {
-                warnOfTimestampFloor(request, change, decided);
-                event.writeTo(request.beginResult(ResultKind.SCHEMA_CHANGE));
-                request.complete();
+        return attempt -> {
+            attempt.getSession().checkPermission(event.keyspaceName(), Permission.ADMIN);
+            warnings.forEach(attempt.getContext()::addWarning);
+            Proposals.propose(attempt, change, ignoredReason, decided -> {
+                warnOfTimestampFloor(attempt, change, decided);
+                attempt.complete(ResultKind.SCHEMA_CHANGE, event::writeTo);
             });
         };
     }

@@ -16,15 +16,15 @@ public final class Failures {
 
     private Failures() {}
 
-    public static CqlException toReadError(Request request, RequestFailure failure) {
-        return convert(request, failure, ErrorCode.READ_TIMEOUT, ErrorCode.READ_FAILURE, "", new byte[] {0});
+    public static CqlException toReadError(StatementAttempt attempt, RequestFailure failure) {
+        return convert(attempt, failure, ErrorCode.READ_TIMEOUT, ErrorCode.READ_FAILURE, "", new byte[] {0});
     }
 
-    public static CqlException toWriteError(Request request, RequestFailure failure, WriteType writeType) {
+    public static CqlException toWriteError(StatementAttempt attempt, RequestFailure failure, WriteType writeType) {
         var suffix = new ByteWriter();
         Wire.writeString(suffix, writeType.name());
         return convert(
-                request,
+                attempt,
                 failure,
                 ErrorCode.WRITE_TIMEOUT,
                 ErrorCode.WRITE_FAILURE,
@@ -33,13 +33,13 @@ public final class Failures {
     }
 
     private static CqlException convert(
-            Request request,
+            StatementAttempt attempt,
             RequestFailure failure,
             ErrorCode timeoutCode,
             ErrorCode failureCode,
             String messagePrefix,
             byte[] detailsSuffix) {
-        var details = new ByteWriter().writeShort(request.getOptions().consistencyCode());
+        var details = new ByteWriter().writeShort(attempt.getOptions().consistencyCode());
         return switch (failure) {
             case RequestFailure.Unavailable(int requiredCount, int aliveCount, String message) ->
                 new CqlException(

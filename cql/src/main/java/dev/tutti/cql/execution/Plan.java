@@ -5,11 +5,11 @@ import dev.tutti.cql.RequestObserver.RequestKind;
 /** A compiled statement. Immutable, and shared by all shards. */
 public interface Plan {
     /**
-     * Starts the statement, which completes request now or later on its loop.
+     * Starts the statement, which ends attempt now or later on its loop.
      *
      * @throws CqlException if the request is refused before anything was sent
      */
-    void execute(Request request);
+    void execute(StatementAttempt attempt);
 
     /** Returns the columns of the result, or {@link ResultMetadata#NONE} if they are not known in advance. */
     default ResultMetadata getResultMetadata() {
@@ -27,6 +27,6 @@ public interface Plan {
 
     /** Returns the verb and table, without any value. */
     default String getDescription() {
-        return Request.DEFAULT_DESCRIPTION;
+        return StatementContext.DEFAULT_DESCRIPTION;
     }
 }

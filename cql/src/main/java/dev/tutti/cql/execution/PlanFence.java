@@ -3,6 +3,8 @@ package dev.tutti.cql.execution;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges a finished execution by the node's latest metadata. Replicas refuse a request that predates their version of
@@ -19,7 +21,10 @@ final class PlanFence {
     }
 
     private final ClusterMetadata plannedMetadata;
-    private final List<TableAccess> accesses = new ArrayList<>(1);
+    private @Nullable TableAccess firstAccess;
+
+    /** Null except in a batch, so that a single statement allocates no list. */
+    private @Nullable List<TableAccess> laterAccesses;
 
     /** @param plannedMetadata the node's metadata before the statement was compiled and authorized */
     PlanFence(ClusterMetadata plannedMetadata) {
@@ -31,17 +36,29 @@ final class PlanFence {
     }
 
     void add(TableAccess access) {
-        accesses.add(access);
+        if (firstAccess == null) {
+            firstAccess = access;
+            return;
+        }
+        if (laterAccesses == null) {
+            laterAccesses = new ArrayList<>();
+        }
+        laterAccesses.add(access);
+    }
+
+    private Stream<TableAccess> streamAccesses() {
+        return Stream.concat(
+                Stream.ofNullable(firstAccess), Stream.ofNullable(laterAccesses).flatMap(List::stream));
     }
 
     Verdict evaluate(ClusterMetadata latest, Session session) {
         if (latest.getEpoch() == plannedMetadata.getEpoch()
-                || accesses.stream()
+                || streamAccesses()
                         .allMatch(access -> access.isValidAt(latest)
                                 && session.hasPermission(access.table().getKeyspaceName(), access.permission()))) {
             return Verdict.VALID;
         }
-        return accesses.stream().allMatch(access -> access.isRepeatableAt(latest))
+        return streamAccesses().allMatch(access -> access.isRepeatableAt(latest))
                 ? Verdict.PLAN_AGAIN
                 : Verdict.OUTCOME_UNKNOWN;
     }

@@ -1,13 +1,14 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.cql.protocol.CqlException;
-import java.util.function.Consumer;
 
-/** Compiles and starts a request's statement; see {@link Request#plan}. */
+/** Compiles and starts a statement, once per attempt; see {@link StatementRunner#run}. */
 @FunctionalInterface
-public interface Planner extends Consumer<Request> {
+public interface Planner {
+    void plan(StatementAttempt attempt);
+
     /** Returns what the client gets in place of error, which may also precede the compilation. */
-    default CqlException convertError(Request request, CqlException error) {
+    default CqlException convertError(StatementAttempt attempt, CqlException error) {
         return error;
     }
 }

@@ -8,19 +8,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result memory of one execution of a SELECT: its reads in flight, their unconsumed results and its response. It
+ * The result memory of one attempt of a SELECT: its reads in flight, their unconsumed results and its response. It
  * starts with what its plan has recently needed. If it needs more and that is not free, it never waits while holding
- * memory: it throws {@link Shortage}, and the statement starts over with a larger reservation. Confined to the shard's
- * loop.
+ * memory: the attempt ends with a {@link RetryReason.MemoryShortage}, the method returns false, and the next attempt starts
+ * with a larger reservation. Confined to the shard's loop.
  */
 public final class ResultMemory {
-    /** Ends an execution that needs more memory than is free. */
-    @SuppressWarnings("serial")
-    static final class Shortage extends RuntimeException {
-        Shortage() {
-            super(null, null, false, false);
-        }
-    }
 
     /** A result is held in the answers of two replicas, and a response in a buffer that doubles. */
     private static final int COPY_COUNT = 2;
@@ -35,6 +28,7 @@ public final class ResultMemory {
     private static final int RESPONSE_STEP_BYTES = 512;
 
     private final Reservation reservation;
+    private final StatementAttempt attempt;
     private final Session session;
     private final ResultEstimate estimate;
     private final boolean isRestart;
@@ -57,10 +51,12 @@ public final class ResultMemory {
     /** Whether this first execution of its plan assumes a small result, instead of waiting behind large ones. */
     private boolean isProbe;
 
-    /** @param previous the execution of the same statement that ran short, if any */
-    ResultMemory(Session session, Plan plan, @Nullable ResultMemory previous) {
+    /** @param previous that of an earlier attempt of the statement, if any */
+    ResultMemory(StatementAttempt attempt, Plan plan, @Nullable ResultMemory previous) {
+        this.attempt = attempt;
+        session = attempt.getSession();
         reservation = session.getShard().getLoop().getMemory().createReservation(MemoryPool.RESULT);
-        this.session = session;
+
         estimate = session.getShard().getResultEstimate(plan);
         isRestart = previous != null;
         if (previous != null) {
@@ -100,18 +96,22 @@ public final class ResultMemory {
 
     /** Returns whether a further read of byteCount may start before the earlier ones are consumed. */
     public boolean tryReserveReadAhead(long byteCount) {
-        return readBytes + byteCount <= MAX_READ_AHEAD_BYTES
+        return !isFinished
+                && readBytes + byteCount <= MAX_READ_AHEAD_BYTES
                 && tryCover(Math.max(baseBytes, byteCount + rangeScanBytes + responseBytes) + readBytes);
     }
 
     /** Counts a read or range scan that is about to be sent. It stays counted until {@link #endRead}. */
-    public void beginRead(long byteCount) {
-        require(byteCount, 0);
+    public boolean tryBeginRead(long byteCount) {
+        if (!coverOrRetry(byteCount)) {
+            return false;
+        }
         readBytes += byteCount;
         inFlightBytes += byteCount;
+        return true;
     }
 
-    /** Takes the byteCount of {@link #beginRead}. */
+    /** Takes the byteCount of {@link #tryBeginRead}. */
     public void endRead(long byteCount) {
         readBytes -= byteCount;
         inFlightBytes -= byteCount;
@@ -138,19 +138,19 @@ public final class ResultMemory {
     }
 
     /** Covers the listed partitions that the statement holds from now on. */
-    public void setRangeScanBytes(long byteCount) {
-        require(0, byteCount - rangeScanBytes);
+    public boolean tryHoldRangeScan(long byteCount) {
         rangeScanBytes = byteCount;
+        return coverOrRetry(0);
     }
 
     /** Covers a response that has grown to byteCount. */
-    public void setResponseBytes(long byteCount) {
-        if (byteCount > responseBytes) {
-            checkSize(byteCount);
-            long coveredBytes = byteCount + RESPONSE_STEP_BYTES;
-            require(0, coveredBytes - responseBytes);
-            responseBytes = coveredBytes;
+    public boolean tryHoldResponse(long byteCount) {
+        if (byteCount <= responseBytes) {
+            return !isFinished;
         }
+        checkSize(byteCount);
+        responseBytes = byteCount + RESPONSE_STEP_BYTES;
+        return coverOrRetry(0);
     }
 
     /** A larger result would not fit the heap with its copies, even though it runs alone. */
@@ -164,15 +164,19 @@ public final class ResultMemory {
         }
     }
 
-    private void require(long addedReadBytes, long addedHeldBytes) {
-        long heldBytes = rangeScanBytes + responseBytes + addedHeldBytes;
+    private boolean coverOrRetry(long addedReadBytes) {
+        if (isFinished) {
+            return false;
+        }
+        long heldBytes = rangeScanBytes + responseBytes;
         peakHeldBytes = Math.max(peakHeldBytes, heldBytes);
         if (!tryCover(readBytes + addedReadBytes + heldBytes)) {
             // Doubling bounds the number of restarts.
             baseBytes =
                     Math.max(baseBytes + baseBytes / 2, Math.max(addedReadBytes, getReadLimitBytes()) + 2 * heldBytes);
-            throw new Shortage();
+            attempt.retry(RetryReason.MEMORY_SHORTAGE);
         }
+        return !isFinished;
     }
 
     private boolean tryCover(long byteCount) {
@@ -181,7 +185,7 @@ public final class ResultMemory {
 
     /** Releases the memory once no read is in flight, since the callback of each retains the whole execution. */
     void finish() {
-        if (reservation.getByteCount() > 0) {
+        if (!isFinished && reservation.getByteCount() > 0) {
             estimate.recordStatement(peakHeldBytes);
         }
         isFinished = true;

@@ -1,6 +1,6 @@
 package dev.tutti.cql.parser;
 
-import dev.tutti.cql.parser.CqlParser.StatementContext;
+import dev.tutti.cql.parser.CqlParser.AnyStatementContext;
 import dev.tutti.cql.parser.CqlParser.TypeContext;
 import dev.tutti.cql.protocol.CqlException;
 import java.util.ArrayList;
@@ -91,8 +91,8 @@ public final class StatementParser {
     }
 
     /** Parses one statement, or throws a {@link CqlException}. */
-    public static StatementContext parseStatement(String text) {
-        return createParser(text).request().statement();
+    public static AnyStatementContext parseStatement(String text) {
+        return createParser(text).request().anyStatement();
     }
 
     /** Parses one type, or throws a {@link CqlException}. */

@@ -2,8 +2,8 @@ package dev.tutti.cql.read;
 
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultMemory;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -20,7 +20,7 @@ final class ReservingStore implements PartitionSource {
     /** Covers a wave of answers to a range scan, which is planned to fill one page of it. */
     private static final int MIN_RANGE_SCAN_BYTES = 1 << 20;
 
-    private final Request request;
+    private final StatementAttempt attempt;
     private final ResultMemory memory;
     private final DataService dataService;
     private final ConsistencyLevel consistency;
@@ -28,12 +28,12 @@ final class ReservingStore implements PartitionSource {
     private int rangeScanBytes = MIN_RANGE_SCAN_BYTES;
 
     /** @param sliceBytes the size of the slices, which each read carries */
-    ReservingStore(Request request, long sliceBytes) {
-        this.request = request;
+    ReservingStore(StatementAttempt attempt, long sliceBytes) {
+        this.attempt = attempt;
         this.sliceBytes = sliceBytes;
-        memory = request.getResultMemory();
-        dataService = request.getShard().getDataService();
-        consistency = request.getConsistency();
+        memory = attempt.getResultMemory();
+        dataService = attempt.getShard().getDataService();
+        consistency = attempt.getConsistency();
     }
 
     @Override
@@ -45,11 +45,14 @@ final class ReservingStore implements PartitionSource {
     public void read(ReadCommand command, RequestCallback<ReadResult> callback) {
         int limitBytes = memory.getReadLimitBytes();
         long byteCount = limitBytes + sliceBytes;
-        memory.beginRead(byteCount);
+        if (!memory.tryBeginRead(byteCount)) {
+            return;
+        }
         dataService.read(command.withReservedBytes(limitBytes), consistency, new Exchange<>(byteCount, callback) {
             @Override
-            void holdResult(ReadResult result) {
+            boolean tryHoldResult(ReadResult result) {
                 memory.holdResult(result.rows().length);
+                return true;
             }
 
             @Override
@@ -67,13 +70,14 @@ final class ReservingStore implements PartitionSource {
 
     @Override
     public void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback) {
-        memory.setRangeScanBytes(0);
-        memory.beginRead(rangeScanBytes);
+        if (!memory.tryHoldRangeScan(0) || !memory.tryBeginRead(rangeScanBytes)) {
+            return;
+        }
         dataService.listPartitions(
                 command.withReservedBytes(rangeScanBytes), consistency, new Exchange<>(rangeScanBytes, callback) {
                     @Override
-                    void holdResult(PartitionPage page) {
-                        memory.setRangeScanBytes(rangeScanBytes);
+                    boolean tryHoldResult(PartitionPage page) {
+                        return memory.tryHoldRangeScan(rangeScanBytes);
                     }
 
                     @Override
@@ -93,15 +97,14 @@ final class ReservingStore implements PartitionSource {
             this.callback = callback;
         }
 
-        abstract void holdResult(T result);
+        abstract boolean tryHoldResult(T result);
 
         abstract void retry(int resultBytes);
 
         @Override
         public final void onSuccess(T result) {
             memory.endRead(byteCount);
-            if (!request.isCompleted()) {
-                holdResult(result);
+            if (!attempt.isEnded() && tryHoldResult(result)) {
                 callback.onSuccess(result);
             }
         }
@@ -111,11 +114,11 @@ final class ReservingStore implements PartitionSource {
             memory.endRead(byteCount);
             if (!(failure instanceof RequestFailure.ExceedsReservation(int resultBytes))) {
                 callback.onFailure(failure);
-            } else if (!request.isCompleted()) {
+            } else if (!attempt.isEnded()) {
                 try {
                     retry(resultBytes);
                 } catch (RuntimeException exception) {
-                    request.fail(exception);
+                    attempt.fail(exception);
                 }
             }
         }

@@ -2,8 +2,8 @@ package dev.tutti.cql.read;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.RowView;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.types.Values;
@@ -18,7 +18,7 @@ abstract sealed class RowCollector {
     /** A result that is not paged, or a single row, may be this many times as large as a page. */
     private static final long MAX_RESULT_FACTOR = 16;
 
-    final Request request;
+    final StatementAttempt attempt;
     final Selection selection;
     final RowView row;
     final int maxPageBytes;
@@ -28,11 +28,11 @@ abstract sealed class RowCollector {
 
     long rowCount;
 
-    RowCollector(Request request, Selection selection) {
-        this.request = request;
+    RowCollector(StatementAttempt attempt, Selection selection) {
+        this.attempt = attempt;
         this.selection = selection;
-        row = request.getShard().getRowView();
-        maxPageBytes = request.getShard().getSettings().maxPageBytes();
+        row = attempt.getShard().getRowView();
+        maxPageBytes = attempt.getShard().getSettings().maxPageBytes();
     }
 
     /** Adds the current row. */
@@ -85,23 +85,23 @@ abstract sealed class RowCollector {
     /** Takes the shard's buffer only once rows arrive, so that requests that finish in one task all share it. */
     final ByteWriter getBuffer() {
         if (buffer == null) {
-            buffer = request.getShard().takeBuffer();
+            buffer = attempt.getShard().takeBuffer();
         }
         return buffer;
     }
 
-    /** Forgets the collected rows, once the request has ended. */
+    /** Forgets the collected rows, once the attempt has ended. */
     final void releaseBuffer() {
         buffer = null;
     }
 
     final void writeCurrentRow() {
-        selection.writeRow(request, row, getBuffer(), MAX_RESULT_FACTOR * maxPageBytes);
+        selection.writeRow(attempt, row, getBuffer(), MAX_RESULT_FACTOR * maxPageBytes);
     }
 
     final void respondWith(int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
-        request.completeWithRows(selection.metadata(), rowCount, rows, pagingState);
-        request.getShard().recycleBuffer(rows);
+        attempt.completeWithRows(selection.metadata(), rowCount, rows, pagingState);
+        attempt.getShard().recycleBuffer(rows);
     }
 
     /** Returns rows in the order in which they are read, until the page or the LIMIT is reached. */
@@ -111,8 +111,8 @@ abstract sealed class RowCollector {
         private final int maxRowCount;
         private boolean hasMaxBytes;
 
-        Page(Request request, Selection selection, int rowLimit, int pageSize) {
-            super(request, selection);
+        Page(StatementAttempt attempt, Selection selection, int rowLimit, int pageSize) {
+            super(attempt, selection);
             this.rowLimit = rowLimit;
             isPaged = pageSize > 0;
             maxRowCount = isPaged ? Math.min(rowLimit, pageSize) : rowLimit;
@@ -159,8 +159,8 @@ abstract sealed class RowCollector {
     static final class Count extends RowCollector {
         private final byte[] @Nullable [] firstValues;
 
-        Count(Request request, Selection selection) {
-            super(request, selection);
+        Count(StatementAttempt attempt, Selection selection) {
+            super(attempt, selection);
             firstValues = new byte[selection.terms().length][];
         }
 
@@ -205,8 +205,8 @@ abstract sealed class RowCollector {
         private final List<Entry> entries = new ArrayList<>();
         private long entryBytes;
 
-        Sorted(Request request, Selection selection, SelectPlan.Ordering ordering, int rowLimit) {
-            super(request, selection);
+        Sorted(StatementAttempt attempt, Selection selection, SelectPlan.Ordering ordering, int rowLimit) {
+            super(attempt, selection);
             this.ordering = ordering;
             this.rowLimit = rowLimit;
         }
@@ -220,9 +220,10 @@ abstract sealed class RowCollector {
             writeCurrentRow();
             byte[] sortKey = row.copyRowKeyPrefix(ordering.sortColumnCount());
             entryBytes += ENTRY_OVERHEAD_BYTES + sortKey.length;
-            request.getResultMemory().setResponseBytes(getBuffer().length() + entryBytes);
-            entries.add(new Entry(sortKey, offset, getBuffer().length() - offset));
-            rowCount++;
+            if (attempt.getResultMemory().tryHoldResponse(getBuffer().length() + entryBytes)) {
+                entries.add(new Entry(sortKey, offset, getBuffer().length() - offset));
+                rowCount++;
+            }
         }
 
         @Override

@@ -2,7 +2,7 @@ package dev.tutti.cql.read;
 
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.IntegerOrMarkerContext;
 import dev.tutti.cql.parser.CqlParser.OrderingContext;
 import dev.tutti.cql.parser.CqlParser.SelectContext;
@@ -32,7 +32,7 @@ public final class SelectCompiler {
     public static Plan compile(
             Compilation compilation,
             SelectContext select,
-            BiFunction<Table, Request, CompletableFuture<PartitionSource>> getSystemStore) {
+            BiFunction<Table, StatementAttempt, CompletableFuture<PartitionSource>> getSystemStore) {
         Table table = compilation.requireTable(select.tableName());
         if (select.JSON() != null || select.GROUP() != null) {
             throw CqlException.unsupported(select.JSON() != null ? "SELECT JSON" : "GROUP BY");
@@ -67,7 +67,7 @@ public final class SelectCompiler {
                 compileOrdering(table, select.ordering(), restrictions),
                 compileLimit(terms, select.limit, "[limit]"),
                 perPartitionLimit,
-                isSystemTable ? request -> getSystemStore.apply(table, request) : null);
+                isSystemTable ? attempt -> getSystemStore.apply(table, attempt) : null);
     }
 
     private static @Nullable Term compileLimit(

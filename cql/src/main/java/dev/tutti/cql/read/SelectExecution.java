@@ -12,9 +12,9 @@ import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.execution.EvaluationBudget;
 import dev.tutti.cql.execution.Failures;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.Session;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.restriction.RowFilter;
@@ -87,7 +87,7 @@ final class SelectExecution {
 
     private static final long NOT_REPEATING = -1;
 
-    private final Request request;
+    private final StatementAttempt attempt;
     private final PartitionSource store;
     private final ReadTemplate template;
     private final RowCollector collector;
@@ -125,12 +125,12 @@ final class SelectExecution {
     private boolean isYielding;
 
     SelectExecution(
-            Request request,
+            StatementAttempt attempt,
             PartitionSource store,
             ReadTemplate template,
             RowCollector collector,
             @Nullable PagingState initialState) {
-        this.request = request;
+        this.attempt = attempt;
         this.store = store;
         this.template = template;
         this.collector = collector;
@@ -166,7 +166,7 @@ final class SelectExecution {
                     afterKey,
                     collector.getCapacity(),
                     template.hasRowConditions() ? Integer.MAX_VALUE : template.partitionRowLimit(),
-                    request.getNowSeconds(),
+                    attempt.getNowSeconds(),
                     collector.selection.unselectedColumnMask(),
                     ReadCommand.UNLIMITED_BYTES);
         }
@@ -180,7 +180,7 @@ final class SelectExecution {
         }
         isAdvancing = true;
         try {
-            for (int resultCount = 0; !request.isCompleted() && !isYielding && startReads(); resultCount++) {
+            for (int resultCount = 0; !attempt.isEnded() && !isYielding && startReads(); resultCount++) {
                 if (resultCount == MAX_RESULTS_PER_TASK) {
                     yieldLoop();
                     break;
@@ -188,10 +188,10 @@ final class SelectExecution {
                 consumeFirstResult();
             }
         } catch (RuntimeException exception) {
-            request.fail(exception);
+            attempt.fail(exception);
         } finally {
             isAdvancing = false;
-            if (request.isCompleted()) {
+            if (attempt.isEnded()) {
                 // The batch that delivered the last result retains this execution while it completes many others.
                 collector.releaseBuffer();
             }
@@ -200,7 +200,7 @@ final class SelectExecution {
 
     private void yieldLoop() {
         isYielding = true;
-        request.getShard().getLoop().execute(() -> {
+        attempt.getShard().getLoop().execute(() -> {
             isYielding = false;
             advance();
         });
@@ -208,7 +208,7 @@ final class SelectExecution {
 
     /** Starts what the window allows, responds if nothing is left, and returns whether a result is ready. */
     private boolean startReads() {
-        while (readCount < Math.min(maxReadCount, collector.getCapacity()) && !request.isCompleted()) {
+        while (readCount < Math.min(maxReadCount, collector.getCapacity()) && !attempt.isEnded()) {
             if (nextKeyIndex < keys.size()) {
                 ReadResult listedResult = listedPartitions.isEmpty()
                         ? null
@@ -223,7 +223,7 @@ final class SelectExecution {
                 break;
             }
         }
-        if (request.isCompleted()) {
+        if (attempt.isEnded()) {
             return false;
         }
         if (firstRead == null && !isRangeScan) {
@@ -258,7 +258,7 @@ final class SelectExecution {
                 template.slices(),
                 template.isReversed(),
                 rowLimit,
-                request.getNowSeconds(),
+                attempt.getNowSeconds(),
                 collector.selection.unselectedColumnMask());
         var read = new PartitionRead(
                 firstRead == null && listedResult == null ? command.withLimits(rowLimit, pageReadBytes) : command);
@@ -290,8 +290,10 @@ final class SelectExecution {
             read.markedRowCount = read.rowCount;
         }
         byte[] boundary = read.collectRows();
-        if (request.getSession().isClosed()) {
-            request.fail(Session.createClosedError());
+        if (attempt.getSession().isClosed()) {
+            attempt.fail(Session.createClosedError());
+        }
+        if (attempt.isEnded()) {
             return;
         }
         if (read.isInterrupted() && !isPageOverdue()) {
@@ -333,8 +335,8 @@ final class SelectExecution {
         }
         store.releaseResult(result);
         byte[] boundary = result.boundary();
-        if (request.getSession().isClosed()) {
-            request.fail(Session.createClosedError());
+        if (attempt.getSession().isClosed()) {
+            attempt.fail(Session.createClosedError());
         } else if (read.isReadingTail && pass.isWholeAtFirstRead()) {
             finishRead(read, read.finalBoundary);
         } else if (read.isReadingTail) {
@@ -401,13 +403,13 @@ final class SelectExecution {
     }
 
     private long getElapsedNanos() {
-        return request.getShard().getLoop().getClock().getMonotonicNanos() - request.getStartNanos();
+        return attempt.getShard().getLoop().getClock().getMonotonicNanos() - attempt.getStartNanos();
     }
 
     private abstract class Callback<T> implements RequestCallback<T> {
         @Override
         public final void onFailure(RequestFailure failure) {
-            request.fail(Failures.toReadError(request, failure));
+            attempt.fail(Failures.toReadError(attempt, failure));
         }
     }
 
@@ -490,7 +492,7 @@ final class SelectExecution {
         void recordContinuedResult(byte[] boundary) {
             if (pass != null) {
                 pass.addResult(command, requireNonNull(result), boundary);
-            } else if (!request.getShard().getSettings().allowPartialWritesInLargeResults()) {
+            } else if (!attempt.getShard().getSettings().allowPartialWritesInLargeResults()) {
                 pass = new ReadPass(command, requireNonNull(result), boundary, spoiledPass);
                 passMark = collector.getMark();
                 passRowCount = markedRowCount;
@@ -547,9 +549,9 @@ final class SelectExecution {
         /** Passes the result's rows to the collector, and returns where to resume, or null if the partition is done. */
         byte @Nullable [] collectRows() {
             ReadResult current = requireNonNull(result);
-            EvaluationBudget budget = request.getBudget();
+            EvaluationBudget budget = attempt.getBudget();
             budget.beginStep();
-            RowView row = request.getShard().getRowView();
+            RowView row = attempt.getShard().getRowView();
             row.open(template.table(), command, current.rows());
             RowFilter filter = template.filter();
             if (filter != null && !filter.matchesPartition()) {
@@ -557,7 +559,9 @@ final class SelectExecution {
             }
             int firstRowIndex = examinedRowCount;
             examinedRowCount = 0;
-            for (int rowIndex = 0; rowCount < template.partitionRowLimit() && row.next(); rowIndex++) {
+            for (int rowIndex = 0;
+                    rowCount < template.partitionRowLimit() && !attempt.isEnded() && row.next();
+                    rowIndex++) {
                 if (rowIndex < firstRowIndex) {
                     continue;
                 }

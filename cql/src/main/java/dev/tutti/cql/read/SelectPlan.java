@@ -5,8 +5,8 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultMetadata;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
@@ -40,11 +40,11 @@ final class SelectPlan implements Plan {
     private final Ordering ordering;
     private final @Nullable Term limit;
     private final @Nullable Term perPartitionLimit;
-    private final @Nullable Function<Request, CompletableFuture<PartitionSource>> systemStore;
+    private final @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore;
     private final boolean hasCount;
     private final TableAccess access;
     private final String description;
-    private final Consumer<Request> starter = this::start;
+    private final Consumer<StatementAttempt> starter = this::start;
 
     SelectPlan(
             Table table,
@@ -53,7 +53,7 @@ final class SelectPlan implements Plan {
             Ordering ordering,
             @Nullable Term limit,
             @Nullable Term perPartitionLimit,
-            @Nullable Function<Request, CompletableFuture<PartitionSource>> systemStore) {
+            @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore) {
         this.table = table;
         this.selection = selection;
         this.restrictions = restrictions;
@@ -87,50 +87,51 @@ final class SelectPlan implements Plan {
     }
 
     @Override
-    public void execute(Request request) {
+    public void execute(StatementAttempt attempt) {
         if (systemStore == null) {
-            request.beginAccess(access);
-            request.reserveResult(this, true, starter);
+            if (attempt.tryBeginAccess(access)) {
+                attempt.reserveResult(this, true, starter);
+            }
             return;
         }
-        CompletableFuture<PartitionSource> content = systemStore.apply(request);
-        Consumer<PartitionSource> reader = store -> request.reserveResult(this, false, _ -> start(request, store));
+        CompletableFuture<PartitionSource> content = systemStore.apply(attempt);
+        Consumer<PartitionSource> reader = store -> attempt.reserveResult(this, false, _ -> start(attempt, store));
         if (content.isDone()) {
             reader.accept(content.join());
         } else {
-            request.continueAfter(content, reader);
+            attempt.continueAfter(content, reader);
         }
     }
 
-    private void start(Request request) {
-        start(request, null);
+    private void start(StatementAttempt attempt) {
+        start(attempt, null);
     }
 
-    private void start(Request request, @Nullable PartitionSource systemContent) {
-        int rowLimit = evaluateLimit(limit, request);
-        int partitionRowLimit = evaluateLimit(perPartitionLimit, request);
-        List<RowSlice> slices = restrictions.evaluateSlices(request);
-        long sliceBytes = reserveKeys(request, slices, slice -> slice.start().length + slice.end().length);
-        PartitionSource store = systemContent == null ? new ReservingStore(request, sliceBytes) : systemContent;
+    private void start(StatementAttempt attempt, @Nullable PartitionSource systemContent) {
+        int rowLimit = evaluateLimit(limit, attempt);
+        int partitionRowLimit = evaluateLimit(perPartitionLimit, attempt);
+        List<RowSlice> slices = restrictions.evaluateSlices(attempt);
+        long sliceBytes = reserveKeys(attempt, slices, slice -> slice.start().length + slice.end().length);
+        PartitionSource store = systemContent == null ? new ReservingStore(attempt, sliceBytes) : systemContent;
 
-        byte[] encodedState = request.getOptions().pagingState();
-        ResultMetadata requiredResult = request.getSession().readsColumnsOfEachPage() ? null : selection.metadata();
+        byte[] encodedState = attempt.getOptions().pagingState();
+        ResultMetadata requiredResult = attempt.getSession().readsColumnsOfEachPage() ? null : selection.metadata();
         PagingState state = encodedState == null ? null : PagingState.decode(encodedState, table, requiredResult);
-        int pageSize = request.getOptions().pageSize();
+        int pageSize = attempt.getOptions().pageSize();
         if (ordering.sortColumnCount() > 0 && pageSize > 0 && pageSize < NO_LIMIT) {
             throw CqlException.invalid(
                     "Cannot page a query with both ORDER BY and IN on the partition key; disable paging");
         }
         RowCollector collector;
         if (hasCount) {
-            collector = new RowCollector.Count(request, selection);
+            collector = new RowCollector.Count(attempt, selection);
         } else if (ordering.sortColumnCount() > 0) {
 
             partitionRowLimit = Math.min(partitionRowLimit, rowLimit);
-            collector = new RowCollector.Sorted(request, selection, ordering, rowLimit);
+            collector = new RowCollector.Sorted(attempt, selection, ordering, rowLimit);
         } else {
             int remainingCount = state == null ? rowLimit : Math.min(rowLimit, state.remainingRowCount());
-            collector = new RowCollector.Page(request, selection, remainingCount, pageSize);
+            collector = new RowCollector.Page(attempt, selection, remainingCount, pageSize);
         }
         var template = new SelectExecution.ReadTemplate(
                 table,
@@ -138,34 +139,34 @@ final class SelectPlan implements Plan {
                 ordering.isReversed(),
                 partitionRowLimit,
                 !restrictions.hasClusteringRelation(),
-                restrictions.evaluateFilter(request));
-        var execution = new SelectExecution(request, store, template, collector, state);
+                restrictions.evaluateFilter(attempt));
+        var execution = new SelectExecution(attempt, store, template, collector, state);
         if (restrictions.hasPartitionKey()) {
-            List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
-            reserveKeys(request, keys, key -> key.bytes().length);
+            List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
+            reserveKeys(attempt, keys, key -> key.bytes().length);
             execution.readPartitions(slices.isEmpty() ? List.of() : keys);
         } else {
-            execution.scan(restrictions.evaluateTokenSpan(request));
+            execution.scan(restrictions.evaluateTokenSpan(attempt));
         }
     }
 
     /** A short statement can select many keys, so a list of them is reserved beside the request. */
-    private static <T> long reserveKeys(Request request, List<T> keys, ToIntFunction<T> countBytes) {
+    private static <T> long reserveKeys(StatementAttempt attempt, List<T> keys, ToIntFunction<T> countBytes) {
         if (keys.size() <= 1) {
             return 0;
         }
         long byteCount = keys.stream()
                 .mapToLong(key -> KEY_OVERHEAD_BYTES + countBytes.applyAsInt(key))
                 .sum();
-        request.reserveBytes(byteCount);
+        attempt.reserveBytes(byteCount);
         return byteCount;
     }
 
-    private static int evaluateLimit(@Nullable Term term, Request request) {
+    private static int evaluateLimit(@Nullable Term term, StatementAttempt attempt) {
         if (term == null) {
             return NO_LIMIT;
         }
-        byte[] value = term.evaluate(request);
+        byte[] value = term.evaluate(attempt);
         if (Wire.isUnset(value)) {
             return NO_LIMIT;
         }

@@ -5,10 +5,10 @@ import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.execution.ColumnSpec;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.ResultMemory;
 import dev.tutti.cql.execution.ResultMetadata;
 import dev.tutti.cql.execution.RowView;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.SelectContext;
 import dev.tutti.cql.parser.CqlParser.SelectorContext;
@@ -146,12 +146,12 @@ record Selection(
         return Arrays.asList(terms).contains(COUNT);
     }
 
-    /** Appends the current row's values. */
-    void writeRow(Request request, RowView row, ByteWriter output, long maxOutputLength) {
-        ResultMemory memory = request.getResultMemory();
+    /** Appends the current row's values, or stops once attempt has ended. */
+    void writeRow(StatementAttempt attempt, RowView row, ByteWriter output, long maxOutputLength) {
+        ResultMemory memory = attempt.getResultMemory();
         for (int index = 0; index < cellColumnIds.length; index++) {
             if (cellColumnIds[index] == COMPUTED) {
-                terms[index].writeValue(request, output);
+                terms[index].writeValue(attempt, output);
             } else {
                 row.writeCell(cellColumnIds[index], output);
             }
@@ -159,7 +159,9 @@ record Selection(
                 throw CqlException.limitExceeded(
                         "Use paging or select less: result size", output.length(), maxOutputLength);
             }
-            memory.setResponseBytes(output.length());
+            if (!memory.tryHoldResponse(output.length())) {
+                return;
+            }
         }
     }
 }

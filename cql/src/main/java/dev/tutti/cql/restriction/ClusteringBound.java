@@ -2,7 +2,7 @@ package dev.tutti.cql.restriction;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.RowSlice;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.Column;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,9 +16,9 @@ import java.util.List;
  * @param values by clustering position
  */
 record ClusteringBound(Restriction restriction, byte[][] values) {
-    static ClusteringBound evaluate(Restriction restriction, Request request) {
+    static ClusteringBound evaluate(Restriction restriction, StatementAttempt attempt) {
         var values = new byte[restriction.columns().getLast().position() + 1][];
-        restriction.evaluateInto(request, values);
+        restriction.evaluateInto(attempt, values);
         return new ClusteringBound(restriction, values);
     }
 

@@ -1,6 +1,6 @@
 package dev.tutti.cql.restriction;
 
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.types.CollectionType;
@@ -16,18 +16,18 @@ sealed interface ColumnCondition {
     List<Column> getColumns();
 
     /** Evaluates the operands, and returns the test of a non-null value of the columns. */
-    Predicate<byte[]> bind(Request request);
+    Predicate<byte[]> bind(StatementAttempt attempt);
 
     /** Returns the term that reads the tested value from the current row. */
     default Term createValueTerm() {
         return new Term.ColumnValue(getColumns().getFirst());
     }
 
-    private static byte[] encodeStoredValue(CqlType type, byte[] value, Request request) {
+    private static byte[] encodeStoredValue(CqlType type, byte[] value, StatementAttempt attempt) {
         byte[] encoded = type.toOrderedBytes(value);
         // Reading the value has been counted, but not what the encoding adds.
         if (encoded.length > 2 * value.length + Long.BYTES) {
-            request.getBudget().addWork(encoded.length);
+            attempt.getBudget().addWork(encoded.length);
         }
         return encoded;
     }
@@ -46,30 +46,30 @@ sealed interface ColumnCondition {
             Term first = values.getFirst();
             var tuple = new Term.TupleLiteral(values);
             return restriction.isTuple()
-                    ? request -> first.evaluate(request) == null ? null : tuple.evaluate(request)
+                    ? attempt -> first.evaluate(attempt) == null ? null : tuple.evaluate(attempt)
                     : first;
         }
 
         @Override
-        public Predicate<byte[]> bind(Request request) {
+        public Predicate<byte[]> bind(StatementAttempt attempt) {
             CqlType type = Restriction.getValueType(getColumns(), restriction.isTuple());
             Restriction.Operator operator = restriction.operator();
             if (operator == Restriction.Operator.IN) {
                 var alternatives = new TreeSet<byte[]>(Arrays::compareUnsigned);
                 restriction
-                        .evaluateAlternatives(request)
-                        .forEach(value -> alternatives.add(encode(type, value, request)));
-                return value -> alternatives.contains(encodeStoredValue(type, value, request));
+                        .evaluateAlternatives(attempt)
+                        .forEach(value -> alternatives.add(encode(type, value, attempt)));
+                return value -> alternatives.contains(encodeStoredValue(type, value, attempt));
             }
-            byte[] operand = encode(type, restriction.term().evaluateRequired(request, getColumns()), request);
-            return value -> operator.accepts(Arrays.compareUnsigned(encodeStoredValue(type, value, request), operand));
+            byte[] operand = encode(type, restriction.term().evaluateRequired(attempt, getColumns()), attempt);
+            return value -> operator.accepts(Arrays.compareUnsigned(encodeStoredValue(type, value, attempt), operand));
         }
 
-        private byte[] encode(CqlType type, byte[] operand, Request request) {
+        private byte[] encode(CqlType type, byte[] operand, StatementAttempt attempt) {
             if (restriction.isTuple()) {
                 var _ = restriction.splitTuple(operand);
             }
-            return Restriction.encodeOperand(type, operand, request);
+            return Restriction.encodeOperand(type, operand, attempt);
         }
     }
 
@@ -86,19 +86,19 @@ sealed interface ColumnCondition {
         }
 
         @Override
-        public Predicate<byte[]> bind(Request request) {
+        public Predicate<byte[]> bind(StatementAttempt attempt) {
             var operands = new byte[items.size()][];
             Arrays.setAll(
                     operands,
                     index -> Restriction.encodeOperand(
                             type.getItemType(firstItemIndex + index),
-                            items.get(index).evaluateRequired(request, column),
-                            request));
+                            items.get(index).evaluateRequired(attempt, column),
+                            attempt));
             return value -> {
                 List<byte[]> stored = type.split(value);
                 int entryLength = type.itemTypes().size();
                 for (int start = firstItemIndex; start < stored.size(); start += entryLength) {
-                    if (matchesAt(stored, start, operands, request)) {
+                    if (matchesAt(stored, start, operands, attempt)) {
                         return true;
                     }
                 }
@@ -106,9 +106,9 @@ sealed interface ColumnCondition {
             };
         }
 
-        private boolean matchesAt(List<byte[]> stored, int start, byte[][] operands, Request request) {
+        private boolean matchesAt(List<byte[]> stored, int start, byte[][] operands, StatementAttempt attempt) {
             for (int index = 0; index < operands.length; index++) {
-                byte[] item = encodeStoredValue(type.getItemType(start + index), stored.get(start + index), request);
+                byte[] item = encodeStoredValue(type.getItemType(start + index), stored.get(start + index), attempt);
                 if (!Arrays.equals(item, operands[index])) {
                     return false;
                 }

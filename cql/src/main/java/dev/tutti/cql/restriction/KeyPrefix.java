@@ -1,6 +1,6 @@
 package dev.tutti.cql.restriction;
 
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import java.util.ArrayList;
@@ -39,22 +39,22 @@ final class KeyPrefix {
     }
 
     /** Returns the columns' values. With IN, those of its columns are missing. */
-    byte[][] evaluateEqualities(Request request) {
+    byte[][] evaluateEqualities(StatementAttempt attempt) {
         var values = new byte[columnCount][];
         for (Restriction restriction : restrictions) {
             if (restriction.operator() == Restriction.Operator.EQUAL) {
-                restriction.evaluateInto(request, values);
+                restriction.evaluateInto(attempt, values);
             }
         }
         return values;
     }
 
     /** Returns every combination of the columns' values, in ascending order of values. */
-    List<byte[][]> evaluateCombinations(Request request) {
-        List<byte[][]> combinations = Collections.singletonList(evaluateEqualities(request));
+    List<byte[][]> evaluateCombinations(StatementAttempt attempt) {
+        List<byte[][]> combinations = Collections.singletonList(evaluateEqualities(attempt));
         for (Restriction restriction : restrictions) {
             if (restriction.operator() == Restriction.Operator.IN) {
-                combinations = multiply(combinations, restriction, restriction.evaluateAlternatives(request));
+                combinations = multiply(combinations, restriction, restriction.evaluateAlternatives(attempt));
             }
         }
         // Keys repeat the values that their combinations share, so a small request could expand without this limit.
@@ -64,7 +64,7 @@ final class KeyPrefix {
                 byteCount += value.length;
             }
         }
-        int maxByteCount = request.getShard().getSettings().maxRequestBytes();
+        int maxByteCount = attempt.getShard().getSettings().maxRequestBytes();
         if (byteCount > maxByteCount) {
             throw CqlException.limitExceeded("Total size of keys", byteCount, maxByteCount);
         }

@@ -1,6 +1,6 @@
 package dev.tutti.cql.restriction;
 
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.SupportedRelationContext;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
@@ -75,27 +75,27 @@ record Restriction(List<Column> columns, boolean isTuple, Operator operator, Ter
     }
 
     /** Evaluates a relation other than IN into values, from the index of its first column's position. */
-    void evaluateInto(Request request, byte[][] values) {
-        copyInto(term.evaluateRequired(request, columns), values);
+    void evaluateInto(StatementAttempt attempt, byte[][] values) {
+        copyInto(term.evaluateRequired(attempt, columns), values);
     }
 
     /** Returns the distinct values of an IN relation, in ascending order. */
-    Collection<byte[]> evaluateAlternatives(Request request) {
+    Collection<byte[]> evaluateAlternatives(StatementAttempt attempt) {
         CqlType type = getValueType(columns, isTuple);
         var alternatives = new TreeMap<byte[], byte[]>(Arrays::compareUnsigned);
-        for (byte[] value : CollectionType.listOf(type).split(term.evaluateRequired(request, columns))) {
-            alternatives.putIfAbsent(encodeOperand(type, value, request), value);
+        for (byte[] value : CollectionType.listOf(type).split(term.evaluateRequired(attempt, columns))) {
+            alternatives.putIfAbsent(encodeOperand(type, value, attempt), value);
             Restrictions.checkKeyCount(alternatives.size());
         }
         return alternatives.values();
     }
 
     /** Returns the ordered encoding of a value, which counts as held for the rest of the request. */
-    static byte[] encodeOperand(CqlType type, byte[] value, Request request) {
+    static byte[] encodeOperand(CqlType type, byte[] value, StatementAttempt attempt) {
         byte[] encoded = type.toOrderedBytes(value);
         // Escaping may double a value.
-        request.getBudget().holdBytes(encoded.length / 2);
-        request.getBudget().addWork(encoded.length);
+        attempt.getBudget().holdBytes(encoded.length / 2);
+        attempt.getBudget().addWork(encoded.length);
         return encoded;
     }
 

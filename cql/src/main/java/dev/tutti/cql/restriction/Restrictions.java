@@ -3,7 +3,7 @@ package dev.tutti.cql.restriction;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
@@ -92,29 +92,29 @@ public final class Restrictions {
     }
 
     /** Returns the filter that rows must pass, or null if the keys and slices enforce every relation. */
-    public @Nullable RowFilter evaluateFilter(Request request) {
-        return conditions.isEmpty() ? null : new RowFilter(conditions, request);
+    public @Nullable RowFilter evaluateFilter(StatementAttempt attempt) {
+        return conditions.isEmpty() ? null : new RowFilter(conditions, attempt);
     }
 
     /** Returns the distinct partition keys in ascending order of their values. Requires {@link #hasPartitionKey}. */
-    public List<PartitionKey> evaluatePartitionKeys(Request request) {
+    public List<PartitionKey> evaluatePartitionKeys(StatementAttempt attempt) {
         if (!partitionKey.hasIn() && tokenRelations.isEmpty()) {
-            return List.of(table.createPartitionKey(partitionKey.evaluateEqualities(request)));
+            return List.of(table.createPartitionKey(partitionKey.evaluateEqualities(attempt)));
         }
-        TokenSpan span = evaluateTokenSpan(request);
-        return partitionKey.evaluateCombinations(request).stream()
+        TokenSpan span = evaluateTokenSpan(attempt);
+        return partitionKey.evaluateCombinations(attempt).stream()
                 .map(table::createPartitionKey)
                 .filter(key -> key.token() >= span.first() && key.token() <= span.last())
                 .toList();
     }
 
-    public TokenSpan evaluateTokenSpan(Request request) {
+    public TokenSpan evaluateTokenSpan(StatementAttempt attempt) {
         long first = Long.MIN_VALUE;
         long last = Long.MAX_VALUE;
         boolean endsAtMinimum = false;
         boolean startsAboveMinimum = false;
         for (Restriction relation : tokenRelations) {
-            byte[] value = relation.term().evaluateRequired(request, "token");
+            byte[] value = relation.term().evaluateRequired(attempt, "token");
             if (value.length == 0) {
                 throw CqlException.invalid("Invalid empty value for token");
             }
@@ -141,15 +141,15 @@ public final class Restrictions {
     }
 
     /** Returns the distinct row keys, or prefixes of row keys, that = and IN select, in ascending order. */
-    private List<byte[]> evaluateRowKeys(Request request) {
+    private List<byte[]> evaluateRowKeys(StatementAttempt attempt) {
         if (!clusteringPrefix.hasIn()) {
-            return List.of(table.createRowKey(clusteringPrefix.evaluateEqualities(request)));
+            return List.of(table.createRowKey(clusteringPrefix.evaluateEqualities(attempt)));
         }
-        return clusteringPrefix.evaluateCombinations(request).stream()
+        return clusteringPrefix.evaluateCombinations(attempt).stream()
                 .map(values -> {
                     byte[] rowKey = table.createRowKey(values);
                     // Escaping may double a value.
-                    request.getBudget().holdBytes(rowKey.length / 2);
+                    attempt.getBudget().holdBytes(rowKey.length / 2);
                     return rowKey;
                 })
                 .sorted(Arrays::compareUnsigned)
@@ -157,18 +157,18 @@ public final class Restrictions {
     }
 
     /** Returns the distinct combinations of values that = and IN select, each by clustering position. */
-    public List<byte[][]> evaluateClusteringValues(Request request) {
+    public List<byte[][]> evaluateClusteringValues(StatementAttempt attempt) {
         return clusteringPrefix.hasIn()
-                ? clusteringPrefix.evaluateCombinations(request)
-                : Collections.singletonList(clusteringPrefix.evaluateEqualities(request));
+                ? clusteringPrefix.evaluateCombinations(attempt)
+                : Collections.singletonList(clusteringPrefix.evaluateEqualities(attempt));
     }
 
     /** Returns the selected rows as ascending, disjoint and non-empty slices. */
-    public List<RowSlice> evaluateSlices(Request request) {
+    public List<RowSlice> evaluateSlices(StatementAttempt attempt) {
         if (!hasClusteringRelation()) {
             return ALL_ROWS;
         }
-        List<byte[]> prefixes = evaluateRowKeys(request);
+        List<byte[]> prefixes = evaluateRowKeys(attempt);
         if (hasFullClustering()) {
             return prefixes.size() == 1
                     ? List.of(RowSlice.ofRow(prefixes.getFirst()))
@@ -176,11 +176,11 @@ public final class Restrictions {
         }
         var bounds = new ArrayList<ClusteringBound>();
         for (Restriction restriction : clusteringBounds) {
-            bounds.add(ClusteringBound.evaluate(restriction, request));
+            bounds.add(ClusteringBound.evaluate(restriction, attempt));
         }
         var slices = new ArrayList<RowSlice>();
         long byteCount = 0;
-        int maxByteCount = request.getShard().getSettings().maxRequestBytes();
+        int maxByteCount = attempt.getShard().getSettings().maxRequestBytes();
         for (byte[] prefix : prefixes) {
             List<RowSlice> selected = List.of(RowSlice.ofPrefix(prefix));
             for (ClusteringBound bound : bounds) {

@@ -1,7 +1,7 @@
 package dev.tutti.cql.restriction;
 
 import dev.tutti.cluster.metadata.ColumnKind;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.term.Term;
 import java.util.ArrayList;
@@ -18,13 +18,13 @@ public final class RowFilter {
     private final List<BooleanSupplier> partitionTests = new ArrayList<>();
     private final List<BooleanSupplier> rowTests = new ArrayList<>();
 
-    RowFilter(List<ColumnCondition> conditions, Request request) {
+    RowFilter(List<ColumnCondition> conditions, StatementAttempt attempt) {
         for (ColumnCondition condition : conditions) {
             Term valueTerm = condition.createValueTerm();
-            Predicate<byte[]> predicate = condition.bind(request);
+            Predicate<byte[]> predicate = condition.bind(attempt);
             List<BooleanSupplier> tests = isPerPartition(condition.getColumns().getFirst()) ? partitionTests : rowTests;
             tests.add(() -> {
-                byte[] value = valueTerm.evaluate(request);
+                byte[] value = valueTerm.evaluate(attempt);
                 return value != null && predicate.test(value);
             });
         }

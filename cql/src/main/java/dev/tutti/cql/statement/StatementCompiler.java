@@ -16,6 +16,7 @@ import dev.tutti.cql.parser.CqlParser.AlterKeyspaceContext;
 import dev.tutti.cql.parser.CqlParser.AlterRoleContext;
 import dev.tutti.cql.parser.CqlParser.AlterTableContext;
 import dev.tutti.cql.parser.CqlParser.AlterTypeContext;
+import dev.tutti.cql.parser.CqlParser.AnyStatementContext;
 import dev.tutti.cql.parser.CqlParser.BatchContext;
 import dev.tutti.cql.parser.CqlParser.CreateKeyspaceContext;
 import dev.tutti.cql.parser.CqlParser.CreateRoleContext;
@@ -31,7 +32,6 @@ import dev.tutti.cql.parser.CqlParser.ListPermissionsContext;
 import dev.tutti.cql.parser.CqlParser.ListRolesContext;
 import dev.tutti.cql.parser.CqlParser.ModificationContext;
 import dev.tutti.cql.parser.CqlParser.SelectContext;
-import dev.tutti.cql.parser.CqlParser.StatementContext;
 import dev.tutti.cql.parser.CqlParser.TruncateContext;
 import dev.tutti.cql.parser.CqlParser.UnsupportedContext;
 import dev.tutti.cql.parser.CqlParser.UseContext;
@@ -72,7 +72,7 @@ public final class StatementCompiler {
     }
 
     CompiledStatement compile(String text, @Nullable String sessionKeyspaceName) {
-        StatementContext statement = StatementParser.parseStatement(text);
+        AnyStatementContext statement = StatementParser.parseStatement(text);
         var variables = new Variables(statement);
         int tokenCount = statement.getSourceInterval().length();
         var compilation = new Compilation(systemTables.getCatalog(), sessionKeyspaceName, variables, tokenCount);
@@ -146,10 +146,9 @@ public final class StatementCompiler {
 
     private static Plan compileUse(SchemaCatalog catalog, String keyspaceName) {
         catalog.checkKeyspaceExists(keyspaceName);
-        return request -> {
-            request.getSession().setKeyspaceName(keyspaceName);
-            Wire.writeString(request.beginResult(ResultKind.SET_KEYSPACE), keyspaceName);
-            request.complete();
+        return attempt -> {
+            attempt.getSession().setKeyspaceName(keyspaceName);
+            attempt.complete(ResultKind.SET_KEYSPACE, output -> Wire.writeString(output, keyspaceName));
         };
     }
 

@@ -11,7 +11,7 @@ import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cql.TableSizeSource;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.CreateTableContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.StatementParser;
@@ -70,12 +70,12 @@ public final class SystemTables {
         return current;
     }
 
-    /** Returns table as request's client sees it. The future is complete unless the content is computed off the loop. */
-    public CompletableFuture<PartitionSource> getContent(Table table, Request request) {
+    /** Returns table as the attempt's client sees it. The future is complete unless the content is computed off the loop. */
+    public CompletableFuture<PartitionSource> getContent(Table table, StatementAttempt attempt) {
         return table.getName().equals("size_estimates")
-                ? sizeEstimates.getContent(table, request.getShard().getLoop())
+                ? sizeEstimates.getContent(table, attempt.getShard().getLoop())
                 : CompletableFuture.completedFuture(
-                        getMetadataContent(table, request.getSession().readRingView(table)));
+                        getMetadataContent(table, attempt.getSession().readRingView(table)));
     }
 
     private PartitionSource getMetadataContent(Table table, RingView view) {

@@ -5,8 +5,8 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.cql.execution.Request;
 import dev.tutti.cql.execution.RowView;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.FunctionAtomContext;
@@ -57,7 +57,7 @@ final class FunctionCompiler {
             case "token" -> createResult(compileToken(), NativeType.BIGINT);
             case "now", "currenttimeuuid", "current_timeuuid" ->
                 compileGenerator(
-                        request -> request.getShard().generateTimeUuid(readConfirmedMicros(request)),
+                        attempt -> attempt.getShard().generateTimeUuid(readConfirmedMicros(attempt)),
                         NativeType.TIMEUUID);
             case "uuid" -> compileGenerator(_ -> Values.ofUuid(UUID.randomUUID()), NativeType.UUID);
             case "currenttimestamp", "current_timestamp" -> compileCurrentInstant(NativeType.TIMESTAMP);
@@ -101,9 +101,9 @@ final class FunctionCompiler {
         return argument;
     }
 
-    private static byte @Nullable [] evaluateArgument(Term argument, Request request) {
-        byte[] value = argument.evaluate(request);
-        request.getBudget().addWork(value == null ? 0 : value.length);
+    private static byte @Nullable [] evaluateArgument(Term argument, StatementAttempt attempt) {
+        byte[] value = argument.evaluate(attempt);
+        attempt.getBudget().addWork(value == null ? 0 : value.length);
         if (Wire.isUnset(value)) {
             throw CqlException.invalid("Invalid unset value for an argument of a function");
         }
@@ -124,10 +124,10 @@ final class FunctionCompiler {
             TermCompiler.checkAssignable(argument.type(), column.name(), column.type());
             arguments.add(argument.term());
         }
-        return request -> {
+        return attempt -> {
             var values = new byte[arguments.size()][];
             for (int index = 0; index < values.length; index++) {
-                byte[] value = evaluateArgument(arguments.get(index), request);
+                byte[] value = evaluateArgument(arguments.get(index), attempt);
                 if (value == null) {
                     return null;
                 }
@@ -139,13 +139,13 @@ final class FunctionCompiler {
     }
 
     private TypedTerm compileCurrentInstant(NativeType type) {
-        return compileGenerator(request -> encodeInstant(readConfirmedMicros(request) / 1_000, type), type);
+        return compileGenerator(attempt -> encodeInstant(readConfirmedMicros(attempt) / 1_000, type), type);
     }
 
-    private static long readConfirmedMicros(Request request) {
-        request.requireConfirmedClock("tell the current time");
-        request.recordTimeFunction();
-        return request.readWallMicros();
+    private static long readConfirmedMicros(StatementAttempt attempt) {
+        attempt.requireConfirmedClock("tell the current time");
+        attempt.recordTimeFunction();
+        return attempt.readWallMicros();
     }
 
     private static byte[] encodeInstant(long millis, NativeType type) {
@@ -188,8 +188,8 @@ final class FunctionCompiler {
         TypedTerm argument = compileArgument(0, argumentType);
         TermCompiler.checkAssignable(argument.type(), "the argument of " + name, argumentType);
         Term input = argument.term();
-        Term term = request -> {
-            byte[] value = evaluateArgument(input, request);
+        Term term = attempt -> {
+            byte[] value = evaluateArgument(input, attempt);
             return value == null ? null : resultType.validate(value);
         };
         return createResult(term, resultType);
@@ -204,23 +204,23 @@ final class FunctionCompiler {
 
     private TypedTerm createConversion(TypedTerm argument, UnaryOperator<byte[]> convert, NativeType resultType) {
         Term input = argument.term();
-        Term term = request -> {
-            byte[] value = evaluateArgument(input, request);
+        Term term = attempt -> {
+            byte[] value = evaluateArgument(input, attempt);
             return value == null || value.length == 0 ? null : convert.apply(value);
         };
         return createResult(term, resultType);
     }
 
     private interface CellProperty {
-        byte @Nullable [] compute(AtomCursor cell, Request request);
+        byte @Nullable [] compute(AtomCursor cell, StatementAttempt attempt);
     }
 
-    private static byte @Nullable [] computeTtl(AtomCursor cell, Request request) {
+    private static byte @Nullable [] computeTtl(AtomCursor cell, StatementAttempt attempt) {
         if (cell.kind() != AtomKind.EXPIRING) {
             return null;
         }
-        request.requireConfirmedClock("compute a remaining TTL");
-        return Values.ofInt((int) (cell.expirySeconds() - request.getNowSeconds()));
+        attempt.requireConfirmedClock("compute a remaining TTL");
+        return Values.ofInt((int) (cell.expirySeconds() - attempt.getNowSeconds()));
     }
 
     /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */
@@ -234,13 +234,13 @@ final class FunctionCompiler {
             throw CqlException.invalid("Cannot use selection function " + name + " on PRIMARY KEY part " + column);
         }
         boolean isMultiCell = column.type().isMultiCell();
-        Term term = request -> {
-            RowView row = request.getShard().getRowView();
-            request.getBudget().addWork(row.estimateSearchCost(column));
+        Term term = attempt -> {
+            RowView row = attempt.getShard().getRowView();
+            attempt.getBudget().addWork(row.estimateSearchCost(column));
             var items = new ByteWriter().writeInt(0);
             int itemCount = 0;
             for (AtomCursor cell = row.openCells(column); row.nextCell(column); itemCount++) {
-                byte[] value = property.compute(cell, request);
+                byte[] value = property.compute(cell, attempt);
                 if (!isMultiCell) {
                     return value;
                 }

@@ -3,7 +3,7 @@ package dev.tutti.cql.term;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
@@ -24,16 +24,16 @@ public interface Term {
      * Returns a valid value of the term's type, null, or {@linkplain Wire#isUnset unset}. Terms that refer to columns
      * read the shard's {@link dev.tutti.cql.execution.RowView}.
      */
-    byte @Nullable [] evaluate(Request request);
+    byte @Nullable [] evaluate(StatementAttempt attempt);
 
     /** Appends the value as [bytes]. */
-    default void writeValue(Request request, ByteWriter output) {
-        Wire.writeBytes(output, evaluate(request));
+    default void writeValue(StatementAttempt attempt, ByteWriter output) {
+        Wire.writeBytes(output, evaluate(attempt));
     }
 
     /** Returns the value, refusing null and unset; subject names the term in the error. */
-    default byte[] evaluateRequired(Request request, Object subject) {
-        byte[] value = evaluate(request);
+    default byte[] evaluateRequired(StatementAttempt attempt, Object subject) {
+        byte[] value = evaluate(attempt);
         if (value == null || Wire.isUnset(value)) {
             throw CqlException.invalid("Invalid " + (value == null ? "null" : "unset") + " value for " + subject);
         }
@@ -41,17 +41,17 @@ public interface Term {
     }
 
     /** Counts an item or component of a literal that is being built, and returns the bytes that it holds. */
-    private static long holdPart(Request request, byte @Nullable [] value) {
+    private static long holdPart(StatementAttempt attempt, byte @Nullable [] value) {
         long byteCount = (long) Integer.BYTES + (value == null ? 0 : value.length);
-        request.getBudget().holdBytes(byteCount);
-        request.getBudget().addWork(byteCount);
+        attempt.getBudget().holdBytes(byteCount);
+        attempt.getBudget().addWork(byteCount);
         return byteCount;
     }
 
     /** A value that is known at compile time. */
     record Constant(byte @Nullable [] value) implements Term {
         @Override
-        public byte @Nullable [] evaluate(Request request) {
+        public byte @Nullable [] evaluate(StatementAttempt attempt) {
             return value;
         }
     }
@@ -62,12 +62,12 @@ public interface Term {
         private static final int COMPOSITE_COST_FACTOR = 3;
 
         @Override
-        public byte @Nullable [] evaluate(Request request) {
-            byte[] value = request.getValue(index);
+        public byte @Nullable [] evaluate(StatementAttempt attempt) {
+            byte[] value = attempt.getValue(index);
             if (value == null || Wire.isUnset(value)) {
                 return value;
             }
-            request.getBudget().addWork((long) value.length * (type instanceof NativeType ? 1 : COMPOSITE_COST_FACTOR));
+            attempt.getBudget().addWork((long) value.length * (type instanceof NativeType ? 1 : COMPOSITE_COST_FACTOR));
             return type.validate(value);
         }
     }
@@ -75,33 +75,33 @@ public interface Term {
     /** A column of the current row. */
     record ColumnValue(Column column) implements Term {
         @Override
-        public byte @Nullable [] evaluate(Request request) {
+        public byte @Nullable [] evaluate(StatementAttempt attempt) {
             var output = new ByteWriter();
-            writeValue(request, output);
+            writeValue(attempt, output);
             int searchCost = column.type().isMultiCell()
-                    ? request.getShard().getRowView().estimateSearchCost(column)
+                    ? attempt.getShard().getRowView().estimateSearchCost(column)
                     : 0;
-            request.getBudget().addWork(output.length() + (long) searchCost);
+            attempt.getBudget().addWork(output.length() + (long) searchCost);
             return Wire.readBytes(new ByteReader(output.array(), 0, output.length()));
         }
 
         @Override
-        public void writeValue(Request request, ByteWriter output) {
-            request.getShard().getRowView().writeValue(column, output);
+        public void writeValue(StatementAttempt attempt, ByteWriter output) {
+            attempt.getShard().getRowView().writeValue(column, output);
         }
     }
 
     /** A list, set or map literal, as its flat sequence of items. */
     record CollectionLiteral(CollectionType type, List<Term> items) implements Term {
         @Override
-        public byte[] evaluate(Request request) {
+        public byte[] evaluate(StatementAttempt attempt) {
             var values = new ArrayList<byte[]>(items.size());
             long heldBytes = 0;
             for (Term item : items) {
-                values.add(item.evaluateRequired(request, type));
-                heldBytes += holdPart(request, values.getLast());
+                values.add(item.evaluateRequired(attempt, type));
+                heldBytes += holdPart(attempt, values.getLast());
             }
-            request.getBudget().releaseBytes(heldBytes);
+            attempt.getBudget().releaseBytes(heldBytes);
             return type.join(values);
         }
     }
@@ -109,13 +109,13 @@ public interface Term {
     /** A field of a user-defined value. */
     record FieldValue(Term container, int fieldIndex) implements Term {
         @Override
-        public byte @Nullable [] evaluate(Request request) {
+        public byte @Nullable [] evaluate(StatementAttempt attempt) {
             // A column is not copied, since its other fields may be large.
             ByteReader value = container instanceof ColumnValue(Column column)
-                    ? request.getShard().getRowView().openValue(column.id())
-                    : new ByteReader(Objects.requireNonNullElse(container.evaluate(request), Bytes.EMPTY));
+                    ? attempt.getShard().getRowView().openValue(column.id())
+                    : new ByteReader(Objects.requireNonNullElse(container.evaluate(attempt), Bytes.EMPTY));
             byte[] field = UserType.readField(value, fieldIndex);
-            request.getBudget().addWork((long) Integer.BYTES * fieldIndex + (field == null ? 0 : field.length));
+            attempt.getBudget().addWork((long) Integer.BYTES * fieldIndex + (field == null ? 0 : field.length));
             return field;
         }
     }
@@ -123,29 +123,29 @@ public interface Term {
     /** A literal of a user-defined type. Its value has all fields, as in Cassandra, since a key's token depends on that. */
     record UserLiteral(int fieldCount, Map<Integer, Term> fieldsByIndex) implements Term {
         @Override
-        public byte[] evaluate(Request request) {
+        public byte[] evaluate(StatementAttempt attempt) {
             // Omitted fields take memory that the length of the statement does not account for.
-            request.reserveBytes((long) Integer.BYTES * (fieldCount - fieldsByIndex.size()));
+            attempt.reserveBytes((long) Integer.BYTES * (fieldCount - fieldsByIndex.size()));
             var fields = new ArrayList<Term>(Collections.nCopies(fieldCount, new Constant(null)));
             fieldsByIndex.forEach(fields::set);
-            return new TupleLiteral(fields).evaluate(request);
+            return new TupleLiteral(fields).evaluate(attempt);
         }
     }
 
     /** A tuple literal. */
     record TupleLiteral(List<Term> components) implements Term {
         @Override
-        public byte[] evaluate(Request request) {
+        public byte[] evaluate(StatementAttempt attempt) {
             var output = new ByteWriter();
             for (Term component : components) {
-                byte[] value = component.evaluate(request);
+                byte[] value = component.evaluate(attempt);
                 if (Wire.isUnset(value)) {
                     throw CqlException.invalid("Invalid unset value for a tuple component or a field");
                 }
-                holdPart(request, value);
+                holdPart(attempt, value);
                 Wire.writeBytes(output, value);
             }
-            request.getBudget().releaseBytes(output.length());
+            attempt.getBudget().releaseBytes(output.length());
             return output.toByteArray();
         }
     }

@@ -3,7 +3,7 @@ package dev.tutti.cql.write;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.BatchContext;
 import dev.tutti.cql.parser.CqlParser.ModificationContext;
 import dev.tutti.cql.protocol.CqlException;
@@ -43,7 +43,7 @@ public final class BatchPlan implements Plan {
         checkStatementCount(modifications.size());
         modifications.forEach(ModificationCompiler::checkAssignments);
         if (modifications.isEmpty()) {
-            return Request::completeWithVoid;
+            return StatementAttempt::completeWithVoid;
         }
         List<ModificationPlan> statements = modifications.stream()
                 .map(modification -> ModificationCompiler.compile(compilation, modification))
@@ -60,17 +60,17 @@ public final class BatchPlan implements Plan {
     }
 
     /** Executes the statements of a BATCH request, each of which has its own values. */
-    public static void executeAll(Request request, boolean isLogged, List<BoundStatement> entries) {
-        var write = new WriteExecution(request, isLogged);
+    public static void executeAll(StatementAttempt attempt, boolean isLogged, List<BoundStatement> entries) {
+        var write = new WriteExecution(attempt, isLogged);
         if (!entries.isEmpty() && entries.getFirst().plan() instanceof ModificationPlan first) {
-            request.describe(RequestKind.WRITE, first.getBatchDescription());
+            attempt.getContext().describe(RequestKind.WRITE, first.getBatchDescription());
         }
         for (BoundStatement entry : entries) {
             if (!(entry.plan() instanceof ModificationPlan modification)) {
                 throw CqlException.invalid("Only INSERT, UPDATE and DELETE are allowed in a batch");
             }
-            request.setValues(entry.values());
-            modification.addMutations(request, QueryOptions.NO_TIMESTAMP, write);
+            attempt.setValues(entry.values());
+            modification.addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         }
         write.start();
     }
@@ -86,11 +86,11 @@ public final class BatchPlan implements Plan {
     }
 
     @Override
-    public void execute(Request request) {
-        var write = new WriteExecution(request, isLogged);
-        long timestamp = attributes.evaluateTimestamp(request, QueryOptions.NO_TIMESTAMP);
+    public void execute(StatementAttempt attempt) {
+        var write = new WriteExecution(attempt, isLogged);
+        long timestamp = attributes.evaluateTimestamp(attempt, QueryOptions.NO_TIMESTAMP);
         for (ModificationPlan statement : statements) {
-            statement.addMutations(request, timestamp, write);
+            statement.addMutations(attempt, timestamp, write);
         }
         write.start();
     }

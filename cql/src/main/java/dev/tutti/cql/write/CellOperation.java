@@ -3,7 +3,7 @@ package dev.tutti.cql.write;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RowListWriter;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface CellOperation {
     Column column();
 
-    void write(Request request, CellWriter cells);
+    void write(StatementAttempt attempt, CellWriter cells);
 
     /** Appends atoms with one statement's timestamp and expiry to the current row. */
     record CellWriter(RowListWriter rows, long timestamp, long expirySeconds) {
@@ -72,8 +72,8 @@ sealed interface CellOperation {
     /** Sets a column that is one cell; with null, deletes any column. */
     record SetCell(Column column, Term term) implements CellOperation {
         @Override
-        public void write(Request request, CellWriter cells) {
-            byte[] value = term.evaluate(request);
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
             if (!Wire.isUnset(value)) {
                 cells.writeCell(column.id(), null, value);
             }
@@ -85,8 +85,8 @@ sealed interface CellOperation {
      */
     record AddElements(Column column, Term term, boolean isReplacing) implements CellOperation {
         @Override
-        public void write(Request request, CellWriter cells) {
-            byte[] value = term.evaluate(request);
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
             if (Wire.isUnset(value)) {
                 return;
             }
@@ -102,8 +102,8 @@ sealed interface CellOperation {
     /** Removes the set elements or map keys in a set. */
     record RemoveElements(Column column, CollectionType setType, Term term) implements CellOperation {
         @Override
-        public void write(Request request, CellWriter cells) {
-            byte[] value = term.evaluate(request);
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
             if (value != null && !Wire.isUnset(value)) {
                 setType.forEachItem(value, element -> cells.writeElement(column, element, null));
             }
@@ -113,9 +113,9 @@ sealed interface CellOperation {
     /** Sets one entry of a map; with null, removes an entry or a set element. */
     record SetElement(Column column, Term key, Term term) implements CellOperation {
         @Override
-        public void write(Request request, CellWriter cells) {
-            byte[] element = key.evaluateRequired(request, "an element's key");
-            byte[] value = term.evaluate(request);
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] element = key.evaluateRequired(attempt, "an element's key");
+            byte[] value = term.evaluate(attempt);
             if (!Wire.isUnset(value)) {
                 cells.writeElement(column, element, value);
             }

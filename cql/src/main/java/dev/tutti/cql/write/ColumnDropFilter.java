@@ -5,7 +5,7 @@ import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
@@ -50,14 +50,14 @@ final class ColumnDropFilter {
      * @throws CqlException if a value would be deleted whose statement has no USING TIMESTAMP and whose timestamp is at most a minute before the earliest time of the drop. It was probably sent after the drop, and the clocks of the client and the cluster differ.
      *     Also if any timestamp lies between the drop's times by the cluster clock and by the wall clock, either of which may be the true one.
      */
-    byte[] filterRow(byte[] row, long timestamp, boolean isDefaultTimestamp, Request request) {
+    byte[] filterRow(byte[] row, long timestamp, boolean isDefaultTimestamp, StatementAttempt attempt) {
         if (timestamp > latestDropMicros || row.length == 0) {
             return row;
         }
         var cursor = new RowCursor().reset(row);
         cursor.next();
         var writer = new RowListWriter();
-        long nowMicros = request.readWallMicros();
+        long nowMicros = attempt.readWallMicros();
         writer.copyRow(cursor, atom -> isKept(atom, isDefaultTimestamp, nowMicros));
         return writer.output().toByteArray();
     }

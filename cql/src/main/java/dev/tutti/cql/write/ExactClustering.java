@@ -6,7 +6,7 @@ import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.Values;
@@ -43,7 +43,7 @@ final class ExactClustering {
      * @param row a row list of at most one row, whose live cells share a timestamp and an expiry
      * @param values by clustering position; empty unless the row is a regular one
      */
-    byte[] addCells(byte[] row, byte[][] values, Request request) {
+    byte[] addCells(byte[] row, byte[][] values, StatementAttempt attempt) {
         if (lossyColumns.isEmpty() || values.length == 0 || row.length == 0) {
             return row;
         }
@@ -69,7 +69,7 @@ final class ExactClustering {
                 byte[] path = null;
                 long expirySeconds = atom.expirySeconds();
                 if (atom.kind() == AtomKind.EXPIRING && atom.hasPath() && atom.columnId() != deletedColumnId) {
-                    expirySeconds = roundExpiry(expirySeconds, request.getNowSeconds());
+                    expirySeconds = roundExpiry(expirySeconds, attempt.getNowSeconds());
                     path = beginPath("").writeLong(expirySeconds).toByteArray();
                 } else if (atom.kind() == AtomKind.EXPIRING) {
                     path = beginPath(findColumnName(atom.columnId())).toByteArray();
@@ -80,13 +80,13 @@ final class ExactClustering {
                 writer.endRow();
                 rows.add(writer.output().toByteArray());
                 byteCount += rows.getLast().length;
-                WriteExecution.checkByteCount(request, byteCount);
+                WriteExecution.checkByteCount(attempt, byteCount);
                 if (path == null) {
                     break;
                 }
             }
         }
-        return request.getShard().getRowMerger().mergeRowLists(rows);
+        return attempt.getShard().getRowMerger().mergeRowLists(rows);
     }
 
     private static long roundExpiry(long expirySeconds, long nowSeconds) {

@@ -10,7 +10,7 @@ import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.Plan;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.execution.TableAccess;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
@@ -119,44 +119,46 @@ public final class ModificationPlan implements Plan {
     }
 
     @Override
-    public void execute(Request request) {
-        var write = new WriteExecution(request, false);
-        addMutations(request, QueryOptions.NO_TIMESTAMP, write);
+    public void execute(StatementAttempt attempt) {
+        var write = new WriteExecution(attempt, false);
+        addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         write.start();
     }
 
     /**
-     * Evaluates the statement with the request's current values, and adds what it writes to write.
+     * Evaluates the statement with the attempt's current values, and adds what it writes to write.
      *
      * @param batchTimestamp that of the batch's USING clause, or {@link QueryOptions#NO_TIMESTAMP}
      */
-    void addMutations(Request request, long batchTimestamp, WriteExecution write) {
-        request.beginAccess(access);
-        List<PartitionKey> keys = restrictions.evaluatePartitionKeys(request);
-        long timestamp = attributes.evaluateTimestamp(request, batchTimestamp);
+    void addMutations(StatementAttempt attempt, long batchTimestamp, WriteExecution write) {
+        if (!attempt.tryBeginAccess(access)) {
+            return;
+        }
+        List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
+        long timestamp = attributes.evaluateTimestamp(attempt, batchTimestamp);
         if (timestamp == QueryOptions.NO_TIMESTAMP) {
             timestamp = write.useDefaultTimestamp();
         }
         checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);
         var cells = new CellOperation.CellWriter(
-                request.getShard().getRowWriter(),
+                attempt.getShard().getRowWriter(),
                 timestamp,
                 attributes.evaluateExpirySeconds(
-                        request, table.getMetadata().options().defaultTtlSeconds()));
+                        attempt, table.getMetadata().options().defaultTtlSeconds()));
         if (keys.isEmpty()) {
             return;
         }
         // Each term is evaluated once, because now() and uuid() never repeat a value.
-        var target = new Target(request, write, keys, cells);
+        var target = new Target(attempt, write, keys, cells);
         if (rowEffect == RowEffect.DELETE && !restrictions.hasClusteringRelation()) {
             target.addRow(RowKeys.getPartitionTombstoneKey(), regularGroups, rowEffect, NO_VALUES);
         } else if (rowEffect == RowEffect.DELETE && !restrictions.hasFullClustering()) {
-            for (RowSlice slice : restrictions.evaluateSlices(request)) {
+            for (RowSlice slice : restrictions.evaluateSlices(attempt)) {
                 target.addRow(RowKeys.createRangeTombstoneKey(slice), regularGroups, rowEffect, NO_VALUES);
             }
         } else {
-            List<byte[][]> clusterings = restrictions.evaluateClusteringValues(request);
+            List<byte[][]> clusterings = restrictions.evaluateClusteringValues(attempt);
             if (!clusterings.isEmpty()) {
                 target.addRow(RowKeys.getStaticKey(), staticGroups, RowEffect.NONE, NO_VALUES);
             }
@@ -169,13 +171,17 @@ public final class ModificationPlan implements Plan {
 
     /** The partitions of one execution, each of which gets every row. */
     private final class Target {
-        private final Request request;
+        private final StatementAttempt attempt;
         private final WriteExecution write;
         private final List<PartitionKey> keys;
         private final CellOperation.CellWriter cells;
 
-        Target(Request request, WriteExecution write, List<PartitionKey> keys, CellOperation.CellWriter cells) {
-            this.request = request;
+        Target(
+                StatementAttempt attempt,
+                WriteExecution write,
+                List<PartitionKey> keys,
+                CellOperation.CellWriter cells) {
+            this.attempt = attempt;
             this.write = write;
             this.keys = keys;
             this.cells = cells;
@@ -186,8 +192,8 @@ public final class ModificationPlan implements Plan {
             for (CellOperation[] group : groups) {
                 for (int index = 0; index < keys.size(); index++) {
                     byte[] row = dropFilter.filterRow(
-                            encodeRow(rowKey, group, effect), cells.timestamp(), isDefaultTimestamp, request);
-                    write.add(keys.get(index), exactClustering.addCells(row, clusteringValues, request));
+                            encodeRow(rowKey, group, effect), cells.timestamp(), isDefaultTimestamp, attempt);
+                    write.add(keys.get(index), exactClustering.addCells(row, clusteringValues, attempt));
                 }
             }
         }
@@ -202,9 +208,9 @@ public final class ModificationPlan implements Plan {
                 cells.writeCell(Atoms.ROW_TOMBSTONE_COLUMN, null, null);
             }
             for (CellOperation operation : group) {
-                operation.write(request, cells);
+                operation.write(attempt, cells);
                 // Many columns can be set to one large named value.
-                WriteExecution.checkByteCount(request, rows.output().length());
+                WriteExecution.checkByteCount(attempt, rows.output().length());
             }
             rows.endRow();
             return rows.output().toByteArray();

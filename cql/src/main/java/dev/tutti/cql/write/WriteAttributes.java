@@ -2,7 +2,7 @@ package dev.tutti.cql.write;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.UsingContext;
 import dev.tutti.cql.parser.CqlParser.UsingOptionContext;
 import dev.tutti.cql.protocol.CqlException;
@@ -31,11 +31,11 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
     }
 
     /** Returns the clause's timestamp, or fallbackTimestamp if it has none. */
-    long evaluateTimestamp(Request request, long fallbackTimestamp) {
+    long evaluateTimestamp(StatementAttempt attempt, long fallbackTimestamp) {
         if (timestamp == null) {
             return fallbackTimestamp;
         }
-        byte[] value = timestamp.evaluate(request);
+        byte[] value = timestamp.evaluate(attempt);
         if (Wire.isUnset(value)) {
             return fallbackTimestamp;
         }
@@ -46,10 +46,10 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
     }
 
     /** Returns the expiry of written cells, or {@link Atoms#NO_EXPIRY}. */
-    long evaluateExpirySeconds(Request request, int defaultTtlSeconds) {
+    long evaluateExpirySeconds(StatementAttempt attempt, int defaultTtlSeconds) {
         int ttlSeconds = defaultTtlSeconds;
         if (ttl != null) {
-            byte[] value = ttl.evaluate(request);
+            byte[] value = ttl.evaluate(attempt);
             if (!Wire.isUnset(value)) {
                 ttlSeconds = value == null || value.length == 0 ? 0 : Bytes.getInt(value, 0);
             }
@@ -63,13 +63,13 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         if (ttlSeconds == 0) {
             return Atoms.NO_EXPIRY;
         }
-        request.requireConfirmedClock("assign the expiry time of a TTL");
-        return request.getNowSeconds() + ttlSeconds;
+        attempt.requireConfirmedClock("assign the expiry time of a TTL");
+        return attempt.getNowSeconds() + ttlSeconds;
     }
 
-    static long checkDefaultTimestamp(Request request, long defaultTimestamp) {
-        if (request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
-            request.requireConfirmedClock("assign a timestamp to a write that has none");
+    static long checkDefaultTimestamp(StatementAttempt attempt, long defaultTimestamp) {
+        if (attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
+            attempt.requireConfirmedClock("assign a timestamp to a write that has none");
         }
         return defaultTimestamp;
     }

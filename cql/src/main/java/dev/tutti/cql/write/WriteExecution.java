@@ -4,7 +4,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.cql.execution.Failures;
-import dev.tutti.cql.execution.Request;
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.schema.Table;
@@ -34,7 +34,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     /** The encoded rows may be this many times as large as the largest request. */
     private static final long MAX_EXPANSION = 2;
 
-    private final Request request;
+    private final StatementAttempt attempt;
     private final boolean isLoggedBatch;
     private final ConsistencyLevel consistency;
     private final List<Mutation> mutations = new ArrayList<>(1);
@@ -49,13 +49,13 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private boolean mayBeApplied;
     private @Nullable RequestFailure failure;
 
-    WriteExecution(Request request, boolean isLoggedBatch) {
-        this.request = request;
+    WriteExecution(StatementAttempt attempt, boolean isLoggedBatch) {
+        this.attempt = attempt;
         this.isLoggedBatch = isLoggedBatch;
-        consistency = request.getConsistency();
-        long timestamp = request.getOptions().timestampMicros();
+        consistency = attempt.getConsistency();
+        long timestamp = attempt.getOptions().timestampMicros();
         defaultTimestamp = timestamp == QueryOptions.NO_TIMESTAMP
-                ? request.requireTrustedTime(request.getShard().getDataService().generateTimestamp())
+                ? attempt.requireTrustedTime(attempt.getShard().getDataService().generateTimestamp())
                 : timestamp;
     }
 
@@ -66,39 +66,40 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     /** Returns {@link #getDefaultTimestamp} for a statement that writes with it. */
     long useDefaultTimestamp() {
-        hasGeneratedTimestamp = request.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP;
-        return WriteAttributes.checkDefaultTimestamp(request, defaultTimestamp);
+        hasGeneratedTimestamp = attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP;
+        return WriteAttributes.checkDefaultTimestamp(attempt, defaultTimestamp);
     }
 
     /** Warns, once per request, of a timestamp that table accepts only while it is younger than its grace period. */
     void warnIfBackdated(Table table, long timestamp) {
         long graceMicros = table.getMetadata().gracePolicy().graceMicros();
-        if (!isBackdated && timestamp <= TimeUnit.SECONDS.toMicros(request.getNowSeconds()) - graceMicros) {
+        if (!isBackdated && timestamp <= TimeUnit.SECONDS.toMicros(attempt.getNowSeconds()) - graceMicros) {
             isBackdated = true;
-            request.getShard().recordBackdatedWrite();
-            request.addWarning(
-                    "Timestamp " + timestamp + " is older than the grace period of " + table + ", "
-                            + TimeUnit.MICROSECONDS.toSeconds(graceMicros)
-                            + " s. Such writes are refused once the table is"
-                            + " older than that period, unless import_mode = true is set before. Timestamps are microseconds since the Unix epoch");
+            attempt.getShard().recordBackdatedWrite();
+            attempt.getContext()
+                    .addWarning(
+                            "Timestamp " + timestamp + " is older than the grace period of " + table + ", "
+                                    + TimeUnit.MICROSECONDS.toSeconds(graceMicros)
+                                    + " s. Such writes are refused once the table is"
+                                    + " older than that period, unless import_mode = true is set before. Timestamps are microseconds since the Unix epoch");
         }
     }
 
     /** Adds a row list of at most one row. */
     void add(PartitionKey key, byte[] rows) {
         byteCount += key.bytes().length + rows.length;
-        checkByteCount(request, byteCount);
+        checkByteCount(attempt, byteCount);
         if (++rowCount > MAX_ROW_COUNT) {
             throw CqlException.limitExceeded("Count of written rows", rowCount, MAX_ROW_COUNT);
         }
         if (rows.length > 0) {
-            request.reserveBytes(MUTATION_OVERHEAD_BYTES + key.bytes().length + rows.length);
+            attempt.reserveBytes(MUTATION_OVERHEAD_BYTES + key.bytes().length + rows.length);
             mutations.add(new Mutation(key, rows));
         }
     }
 
-    static void checkByteCount(Request request, long byteCount) {
-        long maxByteCount = MAX_EXPANSION * request.getShard().getSettings().maxRequestBytes();
+    static void checkByteCount(StatementAttempt attempt, long byteCount) {
+        long maxByteCount = MAX_EXPANSION * attempt.getShard().getSettings().maxRequestBytes();
         if (byteCount > maxByteCount) {
             throw CqlException.limitExceeded("Size of written rows", byteCount, maxByteCount);
         }
@@ -113,7 +114,9 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
             throw CqlException.unsupported("logged batches over several partitions (this one has " + mutations.size()
                     + "): use an UNLOGGED batch, which is atomic per partition");
         }
-        sendMutations();
+        if (attempt.tryBeginWrite()) {
+            sendMutations();
+        }
     }
 
     private void mergeByPartition() {
@@ -124,7 +127,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
                     .add(mutation.rows());
         }
         mutations.clear();
-        RowMerger merger = request.getShard().getRowMerger();
+        RowMerger merger = attempt.getShard().getRowMerger();
         rowListsByKey.forEach((key, rowLists) -> mutations.add(new Mutation(key, merger.mergeRowLists(rowLists))));
     }
 
@@ -137,7 +140,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         while (failure == null
                 && sentCount < mutations.size()
                 && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
-            request.getShard()
+            attempt.getShard()
                     .getDataService()
                     .write(mutations.get(sentCount++), getClockDependency(), consistency, this);
         }
@@ -148,7 +151,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     }
 
     private ClockDependency getClockDependency() {
-        if (request.hasTimeFunction()) {
+        if (attempt.hasTimeFunction()) {
             return ClockDependency.VALUE;
         }
         return hasGeneratedTimestamp ? ClockDependency.TIMESTAMP : ClockDependency.NONE;
@@ -174,15 +177,17 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private void respond() {
         var writeType = mutations.size() > 1 ? Failures.WriteType.UNLOGGED_BATCH : Failures.WriteType.SIMPLE;
         if (failure == null) {
-            request.completeWrite(writeType);
+            attempt.completeWrite(writeType);
             return;
         }
         RequestFailure reported = failure;
-        if (mayBeApplied && !failure.isOutcomeUnknown()) {
+        if (!mayBeApplied) {
+            attempt.recordNothingApplied();
+        } else if (!failure.isOutcomeUnknown()) {
             int requiredCount = failure instanceof RequestFailure.Unavailable refusal ? refusal.requiredCount() : 1;
             reported = new RequestFailure.Failed(
                     requiredCount, 0, 1, "some partitions were written and one was refused: " + failure.message());
         }
-        request.fail(Failures.toWriteError(request, reported, writeType));
+        attempt.fail(Failures.toWriteError(attempt, reported, writeType));
     }
 }

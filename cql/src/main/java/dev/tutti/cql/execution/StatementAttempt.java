@@ -1,0 +1,343 @@
+package dev.tutti.cql.execution;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.cluster.metadata.ChangeIntent;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.execution.PlanFence.Verdict;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.QueryOptions;
+import dev.tutti.cql.protocol.Wire;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestFailure;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One planning and execution of a statement; what plans and terms work with. It ends once, with a result, an error or a
+ * {@link #retry}. From then on it reserves, sends and answers nothing, so late callbacks are harmless. Confined to the
+ * shard's loop.
+ */
+public final class StatementAttempt {
+    private static final long MICROS_PER_SECOND = 1_000_000;
+    private static final long NOT_READ = Long.MIN_VALUE;
+
+    private final StatementContext context;
+    private final CqlShard shard;
+    private final Planner planner;
+    private long startNanos;
+    private @Nullable PlanFence fence;
+    private byte[] @Nullable [] values = QueryOptions.DEFAULT.values();
+    private @Nullable EvaluationBudget budget;
+    private @Nullable ResultMemory resultMemory;
+    private long nowSeconds = NOT_READ;
+    private boolean hasTimeFunction;
+    private boolean requiresResultMetadata;
+    private boolean mayBeApplied;
+    private boolean isEnded;
+
+    StatementAttempt(StatementContext context, Planner planner) {
+        this.context = context;
+        this.planner = planner;
+        shard = context.getSession().getShard();
+    }
+
+    void plan(long nowNanos) {
+        startNanos = nowNanos;
+        fence = new PlanFence(shard.getCluster().getMetadata());
+        try {
+            planner.plan(this);
+        } catch (MalformedDataException exception) {
+            fail(CqlException.malformed(exception));
+        } catch (RuntimeException | StackOverflowError exception) {
+            fail(exception);
+        }
+    }
+
+    public StatementContext getContext() {
+        return context;
+    }
+
+    public Session getSession() {
+        return context.getSession();
+    }
+
+    public CqlShard getShard() {
+        return shard;
+    }
+
+    public QueryOptions getOptions() {
+        return context.getOptions();
+    }
+
+    public ConsistencyLevel getConsistency() {
+        String name = QueryOptions.CONSISTENCY_NAMES.get(getOptions().consistencyCode());
+        return switch (name) {
+            case "ONE", "LOCAL_ONE" -> ConsistencyLevel.ONE;
+            case "QUORUM", "LOCAL_QUORUM" -> ConsistencyLevel.QUORUM;
+            case "TWO", "THREE", "ALL" -> ConsistencyLevel.valueOf(name);
+            default -> throw CqlException.unsupported("consistency level " + name);
+        };
+    }
+
+    /** Returns when the attempt started, or else when it stopped waiting for memory. */
+    public long getStartNanos() {
+        return startNanos;
+    }
+
+    /** Returns the metadata from before the statement was compiled and authorized. */
+    public ClusterMetadata getPlannedMetadata() {
+        return requireNonNull(fence).getPlannedMetadata();
+    }
+
+    /** Sets the values of the variables of the statement that is evaluated next. */
+    public void setValues(byte[] @Nullable [] newValues) {
+        values = newValues;
+    }
+
+    public byte @Nullable [] getValue(int variableIndex) {
+        return values[variableIndex];
+    }
+
+    public EvaluationBudget getBudget() {
+        if (budget == null) {
+            budget = new EvaluationBudget(shard.getSettings().maxRequestBytes());
+        }
+        return budget;
+    }
+
+    /** Holds byteCount more of the node's memory until the attempt ends, or throws Overloaded. */
+    public void reserveBytes(long byteCount) {
+        if (!isEnded) {
+            context.getMemory().reserve(byteCount);
+        }
+    }
+
+    /**
+     * Runs reader once memory for the result of plan is reserved; see {@link ResultMemory}.
+     *
+     * @param readsReplicas false if only the response takes memory
+     */
+    public void reserveResult(Plan plan, boolean readsReplicas, Consumer<StatementAttempt> reader) {
+        if (isEnded) {
+            return;
+        }
+        resultMemory = context.getMemory().createResultMemory(this, plan);
+        CompletableFuture<Void> wait = resultMemory.start(readsReplicas, context.getArrivalNanos());
+        if (wait == null) {
+            reader.accept(this);
+            return;
+        }
+        continueAfter(wait, _ -> {
+            startNanos = shard.getLoop().getClock().getMonotonicNanos();
+            reader.accept(this);
+        });
+    }
+
+    /** Requires {@link #reserveResult}. */
+    public ResultMemory getResultMemory() {
+        return requireNonNull(resultMemory);
+    }
+
+    /**
+     * Throws unless the client may make the access, and makes the response depend on its assumptions. Returns false if the
+     * attempt has ended, as it does when a write has to wait.
+     */
+    public boolean tryBeginAccess(TableAccess access) {
+        if (isEnded) {
+            return false;
+        }
+        getSession().checkPermission(access.table().getKeyspaceName(), access.permission());
+        if (getSession().getRoleName() != null && shard.getCluster().isInMinority()) {
+            throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
+        }
+        List<ChangeIntent> intents = access.permission() == Permission.WRITE ? context.admitWrite(access) : List.of();
+        if (!intents.isEmpty()) {
+            retry(new RetryReason.IntentConflict(intents));
+            return false;
+        }
+        requireNonNull(fence).add(access);
+        return true;
+    }
+
+    /**
+     * Returns whether the attempt may send its writes. From then on the statement is never run again, since that could
+     * apply it twice, unless {@link #recordNothingApplied} follows.
+     */
+    public boolean tryBeginWrite() {
+        mayBeApplied = true;
+        return !isEnded;
+    }
+
+    /** Call it once every write of the attempt has been refused with the guarantee that no replica applied it. */
+    public void recordNothingApplied() {
+        mayBeApplied = false;
+    }
+
+    boolean mayBeApplied() {
+        return mayBeApplied;
+    }
+
+    /** Returns the time that decides expiry, which is constant for the attempt. */
+    public long getNowSeconds() {
+        if (nowSeconds == NOT_READ) {
+            nowSeconds = readWallMicros() / MICROS_PER_SECOND;
+        }
+        return nowSeconds;
+    }
+
+    /** Reads the wall clock; see {@link #requireTrustedTime}. */
+    public long readWallMicros() {
+        return requireTrustedTime(shard.getLoop().getClock().getWallMicros());
+    }
+
+    /**
+     * Returns wallMicros, which has just been read, or refuses a read or write if the peers do not confirm it. The check at
+     * sending does not suffice, since the clock may be corrected before it.
+     */
+    public long requireTrustedTime(long wallMicros) {
+        if (context.getKind() != RequestKind.OTHER && !shard.getCluster().isWallTimeTrusted(wallMicros)) {
+            throw Failures.toReadError(this, RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+        }
+        return wallMicros;
+    }
+
+    /** Refuses a read or write if the clock may have drifted too far for action, which the error message names. */
+    public void requireConfirmedClock(String action) {
+        if (context.getKind() != RequestKind.OTHER && shard.getCluster().getClockUncertaintyMicros() > 0) {
+            throw new CqlException(
+                    ErrorCode.IS_BOOTSTRAPPING,
+                    "no peer has confirmed this node's clock recently, so it cannot " + action);
+        }
+    }
+
+    /**
+     * Call it before evaluating a time function. Only a peer can reveal that this machine was paused with its clocks, so a
+     * read starts over after asking one, and a write passes {@link #hasTimeFunction} to its coordinator.
+     */
+    public void recordTimeFunction() {
+        hasTimeFunction = true;
+        if (context.getKind() == RequestKind.READ && !context.hasPassedClockCheck()) {
+            retry(RetryReason.UNCONFIRMED_CLOCK);
+        }
+    }
+
+    public boolean hasTimeFunction() {
+        return hasTimeFunction;
+    }
+
+    /** Makes rows carry their columns even if the client asked to omit them, because its copy is outdated or absent. */
+    public void requireResultMetadata() {
+        requiresResultMetadata = true;
+    }
+
+    /** Responds with a result, whose body after the kind bodyWriter appends. */
+    public void complete(ResultKind resultKind, Consumer<ByteWriter> bodyWriter) {
+        if (!isEnded) {
+            bodyWriter.accept(context.beginResult(resultKind));
+            finishResult();
+        }
+    }
+
+    public void completeWithVoid() {
+        complete(ResultKind.VOID, _ -> {});
+    }
+
+    /** Responds to a write that has met its consistency level. */
+    public void completeWrite(Failures.WriteType writeType) {
+        switch (evaluateFence()) {
+            // Enough replicas took the write before they knew of its table's truncation or drop, so it precedes that.
+            case VALID, PLAN_AGAIN -> completeWithVoid();
+            case OUTCOME_UNKNOWN ->
+                failWithUnknownOutcome(
+                        "the table or the role's permissions changed after the statement was planned", writeType);
+        }
+    }
+
+    /** Responds with rowCount encoded rows. */
+    public void completeWithRows(
+            ResultMetadata metadata, int rowCount, ByteWriter rows, byte @Nullable [] pagingState) {
+        if (evaluateFence() != Verdict.VALID) {
+            retry(RetryReason.OUTDATED_PLAN);
+        } else if (!isEnded) {
+            ByteWriter output = context.beginResult(ResultKind.ROWS);
+            metadata.writeTo(output, !requiresResultMetadata && getOptions().skipsMetadata(), pagingState);
+            output.writeInt(rowCount).writeBytes(rows.array(), 0, rows.length());
+            finishResult();
+        }
+    }
+
+    /** Responds with all of a small result. */
+    public void completeWithRows(List<ColumnSpec> columns, List<List<byte[]>> rows) {
+        var encodedRows = new ByteWriter();
+        rows.forEach(row -> row.forEach(value -> Wire.writeBytes(encodedRows, value)));
+        requireResultMetadata();
+        completeWithRows(new ResultMetadata(columns, 0), rows.size(), encodedRows, null);
+    }
+
+    private void finishResult() {
+        isEnded = true;
+        context.finish(null, startNanos);
+    }
+
+    /** Responds with the error that failure denotes, unless an outdated plan may have caused it. */
+    public void fail(Throwable failure) {
+        CqlException error = context.toError(failure);
+        // A write that a replica may have applied can have been read and deleted before its table was truncated.
+        if (!mayBeApplied && evaluateFence() == Verdict.PLAN_AGAIN) {
+            retry(RetryReason.OUTDATED_PLAN);
+        } else if (!isEnded) {
+            isEnded = true;
+            context.refuse(planner.convertError(this, error));
+        }
+    }
+
+    void failWithUnknownOutcome(String message, Failures.WriteType writeType) {
+        fail(Failures.toWriteError(this, new RequestFailure.Failed(1, 0, 1, message), writeType));
+    }
+
+    /** Ends the attempt, and has the statement planned again. One that may have been applied fails instead. */
+    public void retry(RetryReason reason) {
+        if (!isEnded) {
+            StatementRunner.retry(this, reason);
+        }
+    }
+
+    StatementAttempt endAndCreateNext() {
+        isEnded = true;
+        context.getMemory().release(true);
+        return new StatementAttempt(context, planner);
+    }
+
+    public boolean isEnded() {
+        return isEnded;
+    }
+
+    private Verdict evaluateFence() {
+        return fence == null ? Verdict.VALID : fence.evaluate(shard.getCluster().getMetadata(), getSession());
+    }
+
+    /** Continues on the shard's loop once future, which may complete on any thread, has; its failure is the answer. */
+    public <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
+        var _ = future.whenCompleteAsync(
+                (result, failure) -> {
+                    try {
+                        if (failure != null) {
+                            fail(failure);
+                        } else if (!isEnded) {
+                            continuation.accept(result);
+                        }
+                    } catch (RuntimeException | StackOverflowError exception) {
+                        fail(exception);
+                    }
+                },
+                shard.getLoop());
+    }
+}
