@@ -14,21 +14,22 @@ import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.ClientChannel;
 import dev.tutti.cql.CqlConnection;
 import dev.tutti.cql.CqlSettings;
+import dev.tutti.cql.driver.DriverProfile;
+import dev.tutti.cql.driver.EventSubscriber;
 import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.FrameCodec;
 import dev.tutti.cql.protocol.FrameDecoder;
-import dev.tutti.cql.protocol.Lz4Bodies;
+import dev.tutti.cql.protocol.ProtocolVersion;
 import dev.tutti.cql.protocol.ResponseWriter;
 import dev.tutti.cql.protocol.Wire;
-import dev.tutti.cql.system.RingView;
 import dev.tutti.cql.system.SystemTables;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,15 +49,15 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
     private static final int MAX_LOGIN_ATTEMPT_COUNT = 3;
     private static final String COMPRESSION_OPTION = "COMPRESSION";
     private static final String CQL_VERSION_OPTION = "CQL_VERSION";
-    private static final String LZ4 = "lz4";
 
     private final NodeCqlService service;
     private final CqlShard shard;
     private final ClientChannel channel;
+    private final FrameCodec codec = new FrameCodec();
     private final ResponseWriter responses;
     private final FrameDecoder decoder;
     private final Session session;
-    private DriverKind driver = DriverKind.OTHER;
+    private DriverProfile driver = DriverProfile.OTHER;
     private State state = State.STARTUP;
     private @Nullable StatementHandler statements;
     private @Nullable EventSubscriber subscriber;
@@ -67,9 +68,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         this.service = service;
         this.shard = shard;
         this.channel = channel;
-        responses = new ResponseWriter(channel);
+        responses = new ResponseWriter(channel, codec);
         decoder = new FrameDecoder(
-                shard.getSettings().maxRequestBytes(), shard.getLoop().getMemory(), this);
+                shard.getSettings().maxRequestBytes(), shard.getLoop().getMemory(), codec, this);
         session = new Session(shard, responses);
     }
 
@@ -102,24 +103,15 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     @Override
     public boolean isExpectedToLeave() {
-        if (subscriber != null && (subscriber.hasIgnoredNodes() || subscriber.hasPendingSchemaRefresh())) {
-            return true;
-        }
-        boolean closesAtOnce = driver.isJava()
-                && subscriber != null
-                && subscriber.isRegistered()
-                && !session.hasAccessedData()
-                && !subscriber.canMoveControlConnection();
-        return driver != DriverKind.PYTHON
-                && !closesAtOnce
-                && service.getEvents().hasServingPeer();
+        boolean hasServingPeer = service.getEvents().hasServingPeer();
+        return subscriber == null ? hasServingPeer : subscriber.isExpectedToLeave(hasServingPeer);
     }
 
     @Override
     public void close() {
         decoder.stop();
         session.close();
-        service.removeUnrecognizedConnection(this);
+        service.removeAliasedConnection(this);
         if (statements != null) {
             statements.close();
         }
@@ -151,7 +143,9 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
             return;
         }
         try {
-            ByteReader body = unwrapBody(flags, frameBody);
+            CqlSettings settings = shard.getSettings();
+            ByteReader body = codec.decodeBody(
+                    flags, frameBody, isReady() ? settings.maxRequestBytes() : settings.maxUnauthenticatedBytes());
             switch (opcode) {
                 case Frame.EXECUTE, Frame.QUERY, Frame.PREPARE, Frame.BATCH -> {
                     checkState(State.READY, opcode);
@@ -178,26 +172,6 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         }
     }
 
-    private ByteReader unwrapBody(int flags, ByteReader frameBody) {
-        ByteReader body = frameBody;
-        if ((flags & Frame.COMPRESSED_FLAG) != 0) {
-            if (!responses.isCompressing()) {
-                throw CqlException.protocol("The frame is compressed, but STARTUP chose no compression");
-            }
-            CqlSettings settings = shard.getSettings();
-            body = Lz4Bodies.decompress(
-                    body, isReady() ? settings.maxRequestBytes() : settings.maxUnauthenticatedBytes());
-        }
-        if ((flags & Frame.CUSTOM_PAYLOAD_FLAG) != 0) {
-            // Payloads address server plug-ins, and like a Cassandra without any, Tutti skips them.
-            for (int count = body.readUnsignedShort(); count > 0; count--) {
-                Wire.readString(body);
-                Wire.readBytes(body);
-            }
-        }
-        return body;
-    }
-
     private void checkState(State expected, int opcode) {
         if (state != expected) {
             throw CqlException.protocol("Unexpected opcode " + opcode + " in connection state " + state);
@@ -206,7 +180,12 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private static void writeSupported(ByteWriter output) {
         Map<String, String> options = Map.of(
-                CQL_VERSION_OPTION, SystemTables.CQL_VERSION, COMPRESSION_OPTION, LZ4, "PROTOCOL_VERSIONS", "4/v4");
+                CQL_VERSION_OPTION,
+                SystemTables.CQL_VERSION,
+                COMPRESSION_OPTION,
+                FrameCodec.COMPRESSION_NAME,
+                "PROTOCOL_VERSIONS",
+                ProtocolVersion.V4.getName());
         output.writeShort(options.size());
         options.forEach((name, value) -> {
             Wire.writeString(output, name);
@@ -220,25 +199,19 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         if (cqlVersion == null || !cqlVersion.matches("[3-9]\\..*")) {
             throw CqlException.protocol("STARTUP needs a CQL_VERSION of at least 3.0.0, not " + cqlVersion);
         }
-        String compression = options.get(COMPRESSION_OPTION);
-        if (compression != null) {
-            if (!compression.equalsIgnoreCase(LZ4)) {
-                throw CqlException.protocol("Unknown compression algorithm " + compression + "; use " + LZ4);
-            }
-            responses.enableCompression();
-        }
-        driver = DriverKind.fromStartupOptions(options);
-        if (driver == DriverKind.OTHER) {
-            service.addUnrecognizedConnection(this);
+        codec.selectCompression(options.get(COMPRESSION_OPTION));
+        driver = DriverProfile.fromStartupOptions(options);
+        if (driver.connectsToDrainingNodes()) {
+            service.addAliasedConnection(this);
         } else if (shard.getCluster().getNodeStatus(shard.getCluster().getLocalNodeId()) == NodeStatus.DRAINING) {
             // The port stays open only for the connections of an alias.
             closeChannel();
             return;
         }
-        statements = new StatementHandler(service, shard.getLoop(), session, driver);
-        subscriber = new EventSubscriber(shard, session, responses, driver, this::closeChannel);
+        statements = new StatementHandler(service, session, driver);
+        subscriber = driver.createSubscriber(session, this::closeChannel);
         session.setReadsColumnsOfEachPage(driver.readsColumnsOfEachPage());
-        session.setRingView(new RingView(driver == DriverKind.OTHER, Set.of(), Set.of()));
+
         if (service.getAuthenticator().isLoginRequired()) {
             state = State.LOGIN;
             // Drivers choose their SASL mechanism by this name.
@@ -323,8 +296,8 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
 
     private void refuseLogin(int streamId, ErrorCode code, String message) {
         state = State.LOGIN;
-        if (driver == DriverKind.PYTHON && code != ErrorCode.BAD_CREDENTIALS) {
-            // This driver takes any error for a wrong password, and stops reconnecting to the node.
+        if (driver.abandonsNodeAfterLoginError() && code != ErrorCode.BAD_CREDENTIALS) {
+
             closeChannel();
         } else {
             handleRefusal(streamId, new CqlException(code, message), loginAttemptCount >= MAX_LOGIN_ATTEMPT_COUNT);

@@ -9,6 +9,7 @@ import dev.tutti.cql.CqlService;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.TableSizeSource;
+import dev.tutti.cql.driver.EventBroadcaster;
 import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementCompiler;
@@ -26,7 +27,7 @@ public final class NodeCqlService implements CqlService {
     private final StatementCache statements;
     private final EventBroadcaster events;
     private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
-    private final Set<CqlConnection> unrecognizedConnections = ConcurrentHashMap.newKeySet();
+    private final Set<CqlConnection> aliasedConnections = ConcurrentHashMap.newKeySet();
     private volatile boolean isRefusingRequests;
 
     /** See {@link CqlService#create}. */
@@ -47,8 +48,6 @@ public final class NodeCqlService implements CqlService {
                 new StatementCompiler(new SystemTables(cluster, settings.clientPort(), tableSizes), authenticator);
         statements = new StatementCache(compiler, settings.statementCacheBytes());
         events = new EventBroadcaster(cluster);
-        cluster.addMetadataListener(events::handleMetadataChange);
-        cluster.addStatusListener(events::handleStatusChange);
     }
 
     @Override
@@ -68,15 +67,15 @@ public final class NodeCqlService implements CqlService {
 
     @Override
     public boolean expectsConnectionsWhileDraining() {
-        return !unrecognizedConnections.isEmpty() && events.hasServingPeer();
+        return !aliasedConnections.isEmpty() && events.hasServingPeer();
     }
 
-    void addUnrecognizedConnection(CqlConnection connection) {
-        unrecognizedConnections.add(connection);
+    void addAliasedConnection(CqlConnection connection) {
+        aliasedConnections.add(connection);
     }
 
-    void removeUnrecognizedConnection(CqlConnection connection) {
-        unrecognizedConnections.remove(connection);
+    void removeAliasedConnection(CqlConnection connection) {
+        aliasedConnections.remove(connection);
     }
 
     boolean isRefusingRequests() {

@@ -1,5 +1,6 @@
 package dev.tutti.cql.connection;
 
+import dev.tutti.cql.driver.DriverProfile;
 import dev.tutti.cql.execution.Failures;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.StatementParser;
@@ -21,9 +22,9 @@ final class RetryGuard {
     private static final Set<ErrorCode> RETRIED_CODES =
             Set.of(ErrorCode.UNAVAILABLE, ErrorCode.IS_BOOTSTRAPPING, ErrorCode.OVERLOADED);
 
-    private final DriverKind driver;
+    private final DriverProfile driver;
 
-    RetryGuard(DriverKind driver) {
+    RetryGuard(DriverProfile driver) {
         this.driver = driver;
     }
 
@@ -33,12 +34,13 @@ final class RetryGuard {
             return error;
         }
         // Its retry has a new timestamp, which would hide even a delay of this response in the network.
-        if (driver.isJava4() && StatementParser.isTruncateOrDrop(text)) {
+        if ((driver == DriverProfile.JAVA || driver == DriverProfile.EARLY_JAVA_4)
+                && StatementParser.isTruncateOrDrop(text)) {
             return CqlException.invalid(
                     "The statement was refused for now, and can be repeated: " + error.getMessage());
         }
         // Its retry keeps the timestamp, but may be the first request with one on its connection.
-        if (driver == DriverKind.PYTHON
+        if (driver == DriverProfile.PYTHON
                 && attempt.getContext().mayBeOlderThan(MAX_RETRY_DELAY_NANOS)
                 && StatementParser.isTruncateOrDrop(text)) {
             var failure = new RequestFailure.TimedOut(

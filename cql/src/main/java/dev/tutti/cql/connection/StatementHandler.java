@@ -2,8 +2,9 @@ package dev.tutti.cql.connection;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.MalformedDataException;
-import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.driver.DriverProfile;
+import dev.tutti.cql.driver.PreparedIds;
 import dev.tutti.cql.execution.BoundStatement;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.Planner;
@@ -43,19 +44,19 @@ final class StatementHandler {
     private final NodeCqlService service;
     private final StatementCache statements;
     private final Session session;
-    private final DriverKind driver;
+
     private final PreparedIds preparedIds;
     private final RetryGuard retryGuard;
 
     /** Those of this connection, since another session's execution can take the node's record. */
     private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
 
-    StatementHandler(NodeCqlService service, EventLoop loop, Session session, DriverKind driver) {
+    StatementHandler(NodeCqlService service, Session session, DriverProfile driver) {
         this.service = service;
         this.session = session;
-        this.driver = driver;
+
         statements = service.getStatements();
-        preparedIds = new PreparedIds(loop, statements, driver);
+        preparedIds = driver.createPreparedIds(session.getShard().getLoop(), statements);
         retryGuard = new RetryGuard(driver);
     }
 
@@ -129,8 +130,7 @@ final class StatementHandler {
 
     private void executePrepared(StatementAttempt attempt, StatementId id) {
         QueryOptions options = attempt.getOptions();
-        CompiledStatement statement =
-                preparedIds.requireStatement(id, !options.skipsMetadata() || driver.prefersResultColumns(), false);
+        CompiledStatement statement = preparedIds.requireStatement(id, options.skipsMetadata(), false);
         if (id.resultVersion() != statement.id().resultVersion()) {
             attempt.requireResultMetadata();
         }
@@ -251,7 +251,7 @@ final class StatementHandler {
                 StatementId id = StatementId.read(body);
                 byte[] @Nullable [] values = QueryOptions.readValues(body, null);
                 yield new BatchEntry(0, () -> {
-                    CompiledStatement statement = preparedIds.requireStatement(id, true, true);
+                    CompiledStatement statement = preparedIds.requireStatement(id, false, true);
                     preparedIds.checkFields(id, statement, statement.bind(values, List.of()), true);
                     return () -> new BoundStatement(statement.plan(), values);
                 });

@@ -65,11 +65,11 @@ public final class Session {
         return sendTimeEstimator;
     }
 
-    CqlShard getShard() {
+    public CqlShard getShard() {
         return shard;
     }
 
-    ResponseWriter getResponses() {
+    public ResponseWriter getResponses() {
         return responses;
     }
 

@@ -2,8 +2,7 @@ package dev.tutti.cql.protocol;
 
 /** Constants of protocol v4's frame: version, flags, stream id (2 bytes), opcode, body length (4 bytes), body. */
 public final class Frame {
-    public static final int VERSION = 4;
-    public static final int RESPONSE_BIT = 0x80;
+
     public static final int HEADER_LENGTH = 9;
     public static final int FLAGS_OFFSET = 1;
     public static final int STREAM_OFFSET = 2;

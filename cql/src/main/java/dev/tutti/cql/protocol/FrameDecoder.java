@@ -31,6 +31,7 @@ public final class FrameDecoder {
     private static final int MAX_UNRESERVED_LOGIN_BYTES = 2 << 10;
 
     private final int maxBodyLength;
+    private final FrameCodec codec;
     private final Handler handler;
     private final ByteReader body = new ByteReader();
     private final MemoryAccount memory;
@@ -40,7 +41,8 @@ public final class FrameDecoder {
     private int skipByteCount;
     private boolean isStopped;
 
-    public FrameDecoder(int maxBodyLength, MemoryAccount memory, Handler handler) {
+    public FrameDecoder(int maxBodyLength, MemoryAccount memory, FrameCodec codec, Handler handler) {
+        this.codec = codec;
         this.maxBodyLength = maxBodyLength;
         this.memory = memory;
         reservation = memory.createReservation(MemoryPool.LOGIN);
@@ -78,7 +80,9 @@ public final class FrameDecoder {
             skipByteCount -= count;
             return count;
         }
-        if (partialFrame.length() == 0 && availableCount >= Frame.HEADER_LENGTH && array[offset] == Frame.VERSION) {
+        if (partialFrame.length() == 0
+                && availableCount >= Frame.HEADER_LENGTH
+                && array[offset] == codec.getVersion().getNumber()) {
             int bodyLength = Bytes.getInt(array, offset + Frame.LENGTH_OFFSET);
             if (bodyLength >= 0 && bodyLength <= Math.min(maxBodyLength, availableCount - Frame.HEADER_LENGTH)) {
                 dispatch(array, offset, bodyLength);
@@ -94,12 +98,11 @@ public final class FrameDecoder {
         int count = Math.min(availableCount, Frame.HEADER_LENGTH - partialFrame.length());
         byte[] header = partialFrame.writeBytes(array, offset, count).array();
         int version = header[0] & 0xFF;
-        if (version != Frame.VERSION && partialFrame.length() > Frame.OPCODE_OFFSET) {
-            // Drivers match this text to retry with a lower version.
+        if (version != codec.getVersion().getNumber() && partialFrame.length() > Frame.OPCODE_OFFSET) {
+
             refuseFatally(
                     version < FIRST_WIDE_STREAM_VERSION ? header[Frame.STREAM_OFFSET] : getStreamId(header, 0),
-                    "Invalid or unsupported protocol version (" + version
-                            + "); the lowest supported version is 4 and the greatest is 4");
+                    ProtocolVersion.describeUnsupported(version));
         } else if (partialFrame.length() == Frame.HEADER_LENGTH) {
             int bodyLength = Bytes.getInt(header, Frame.LENGTH_OFFSET);
             if (bodyLength < 0) {

@@ -1,7 +1,6 @@
 package dev.tutti.cql.protocol;
 
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.ClientChannel;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -9,28 +8,21 @@ import java.util.function.Consumer;
 
 /** Appends response frames to a connection's output. Confined to the connection's loop. */
 public final class ResponseWriter {
-    private static final int MIN_COMPRESSED_BODY_LENGTH = 512;
+
     private static final int NO_FRAME = -1;
 
     /** Stands in between frames, so that an idle connection keeps no large buffer alive. Never written. */
     private static final ByteWriter NO_OUTPUT = new ByteWriter(0);
 
     private final ClientChannel channel;
-    private boolean isCompressing;
+    private final FrameCodec codec;
     private boolean isClosed;
     private ByteWriter output = NO_OUTPUT;
     private int frameOffset = NO_FRAME;
 
-    public ResponseWriter(ClientChannel channel) {
+    public ResponseWriter(ClientChannel channel, FrameCodec codec) {
         this.channel = channel;
-    }
-
-    public void enableCompression() {
-        isCompressing = true;
-    }
-
-    public boolean isCompressing() {
-        return isCompressing;
+        this.codec = codec;
     }
 
     /** Discards all later frames. */
@@ -56,26 +48,12 @@ public final class ResponseWriter {
             output.truncate(frameOffset);
         }
         output = isClosed ? new ByteWriter() : channel.getOutput();
-        frameOffset = output.reserve(Frame.HEADER_LENGTH);
-        byte[] array = output.array();
-        array[frameOffset] = (byte) (Frame.RESPONSE_BIT | Frame.VERSION);
-        array[frameOffset + Frame.FLAGS_OFFSET] = (byte) (warnings.isEmpty() ? 0 : Frame.WARNING_FLAG);
-        Bytes.putShort(array, frameOffset + Frame.STREAM_OFFSET, streamId);
-        array[frameOffset + Frame.OPCODE_OFFSET] = (byte) opcode;
-        if (!warnings.isEmpty()) {
-            Wire.writeStringList(output, warnings);
-        }
+        frameOffset = codec.beginResponse(output, streamId, opcode, warnings);
         return output;
     }
 
     public void endFrame() {
-        int bodyOffset = frameOffset + Frame.HEADER_LENGTH;
-        if (isCompressing
-                && output.length() - bodyOffset >= MIN_COMPRESSED_BODY_LENGTH
-                && Lz4Bodies.tryCompress(output, bodyOffset)) {
-            output.array()[frameOffset + Frame.FLAGS_OFFSET] |= Frame.COMPRESSED_FLAG;
-        }
-        Bytes.putInt(output.array(), frameOffset + Frame.LENGTH_OFFSET, output.length() - bodyOffset);
+        codec.endResponse(output, frameOffset);
         frameOffset = NO_FRAME;
         output = NO_OUTPUT;
         if (!isClosed) {

@@ -3,7 +3,7 @@ package dev.tutti.cql.system;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
-import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.ProtocolVersion;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Values;
@@ -54,7 +54,7 @@ public final class NodeRows {
             row.put("bootstrapped", Values.ofText(isAdvertised(node) ? "COMPLETED" : "IN_PROGRESS"));
             row.put("cluster_name", Values.ofText(metadata.getIdentity().name()));
             row.put("cql_version", Values.ofText(SystemTables.CQL_VERSION));
-            row.put("native_protocol_version", Values.ofText(String.valueOf(Frame.VERSION)));
+            row.put("native_protocol_version", Values.ofText(String.valueOf(ProtocolVersion.V4.getNumber())));
             row.put("partitioner", Values.ofText("org.apache.cassandra.dht.Murmur3Partitioner"));
             return row;
         });

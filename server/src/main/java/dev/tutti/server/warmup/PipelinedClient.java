@@ -6,6 +6,7 @@ import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.ProtocolVersion;
 import dev.tutti.cql.protocol.Wire;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
@@ -126,7 +127,10 @@ final class PipelinedClient implements Closeable {
 
     /** Returns the offset of the frame's length. */
     private int beginFrame(int opcode) {
-        output.writeByte(Frame.VERSION).writeByte(0).writeShort(pendingCount++).writeByte(opcode);
+        output.writeByte(ProtocolVersion.V4.getNumber())
+                .writeByte(0)
+                .writeShort(pendingCount++)
+                .writeByte(opcode);
         return Wire.beginBytes(output);
     }
 

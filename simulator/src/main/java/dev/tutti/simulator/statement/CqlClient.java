@@ -10,6 +10,7 @@ import dev.tutti.cql.CqlConnection;
 import dev.tutti.cql.CqlService;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
+import dev.tutti.cql.protocol.ProtocolVersion;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -86,7 +87,7 @@ public final class CqlClient {
         var response = new CompletableFuture<CqlResponse>();
         responsesByStreamId.put(streamId, response);
         byte[] frame = new ByteWriter()
-                .writeByte(Frame.VERSION)
+                .writeByte(ProtocolVersion.V4.getNumber())
                 .writeByte(0)
                 .writeShort(streamId)
                 .writeByte(opcode)

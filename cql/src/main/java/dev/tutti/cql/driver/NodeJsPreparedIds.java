@@ -1,8 +1,8 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.cql.connection.UnpreparedReports.Report;
+import dev.tutti.cql.driver.UnpreparedReports.Report;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
@@ -22,13 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>To match the PREPARE with an id that the node does not know, the driver's ids hold a checksum of the text in place
  * of the result version, which it does not need: it always asks for a result's columns.
  */
-final class NodeJsPrepareGuard {
+final class NodeJsPreparedIds extends PreparedIds {
     /** The driver sends its PREPARE as soon as it reads Unprepared. */
     private static final long PREPARE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    private final EventLoop loop;
-    private final StatementCache statements;
-    private final UnpreparedReports reports;
 
     /**
      * Empty unless the PREPARE for an id without a text checksum may still be on its way; then the streams of the
@@ -44,14 +40,13 @@ final class NodeJsPrepareGuard {
     /** The index of the first request that the client sent after its PREPAREs for all ids without a text checksum. */
     private long firstUnrelatedRequestIndex;
 
-    NodeJsPrepareGuard(EventLoop loop, StatementCache statements, UnpreparedReports reports) {
-        this.loop = loop;
-        this.statements = statements;
-        this.reports = reports;
+    NodeJsPreparedIds(EventLoop loop, StatementCache statements, DriverProfile driver) {
+        super(loop, statements, driver, false);
     }
 
     /** The low half of the result version repeats bits of the key, which marks the high half as a text checksum. */
-    static StatementId createId(CompiledStatement statement) {
+    @Override
+    StatementId createId(CompiledStatement statement) {
         StatementId id = statement.id();
         byte[] text = Values.ofText(statement.text());
         long textChecksum = Bytes.computeChecksum(text, 0, text.length);
@@ -67,15 +62,29 @@ final class NodeJsPrepareGuard {
         return (int) (id.resultVersion() >> Integer.SIZE);
     }
 
-    void noteUnprepared(StatementId id) {
+    /** The driver retries a batch as it was, although it has the new fields for the next one. */
+    @Override
+    CqlException reportMissingField(StatementId id, String cause, boolean isInBatch) {
+        Report report = reports.findReport(id.key());
+        return isInBatch && report != null && report.wasPrepared && report.schemaEpoch == statements.getSchemaEpoch()
+                ? CqlException.invalid(cause + "send the batch again")
+                : reportUnprepared(id, false);
+    }
+
+    /** The driver reads an id only when it has none, so keepsId has no use. */
+    @Override
+    CqlException reportUnprepared(StatementId id, boolean keepsId) {
+        CqlException error = super.reportUnprepared(id, false);
         if (!hasTextChecksum(id)) {
             firstUnrelatedRequestIndex = Long.MAX_VALUE;
             streamIdsSinceReport.clear();
         }
+        return error;
     }
 
     /** Returns the index of the request on its connection. */
-    long noteRequest(int streamId) {
+    @Override
+    public long noteRequest(int streamId) {
         if (refusedStreamIds.get(streamId)) {
             refusedStreamIds.clear();
         }
@@ -89,9 +98,9 @@ final class NodeJsPrepareGuard {
         return requestCount++;
     }
 
-    /** See {@link PreparedIds#checkPrepare}. */
-    @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId, long requestIndex) {
+    @Override
+    public @Nullable CompletableFuture<Void> checkPrepare(
+            CompiledStatement statement, int streamId, long requestIndex) {
         StatementId currentId = createId(statement);
         List<Report> pendingReports = reports.listPendingReports();
         List<Report> conflicts = pendingReports.stream()
@@ -100,7 +109,7 @@ final class NodeJsPrepareGuard {
         if (!conflicts.isEmpty()) {
             // The driver has one PREPARE in flight per text and connection, which all these requests wait for.
             conflicts.forEach(report -> report.prepareOutcome.complete(false));
-            throw createRefusal();
+            throw createChangedTypesError();
         }
         if (reports.findReport(currentId.key()) != null) {
             return null;
@@ -114,7 +123,7 @@ final class NodeJsPrepareGuard {
         }
         if (!refusedStreamIds.isEmpty()) {
             refusedStreamIds.set(streamId);
-            throw createRefusal();
+            throw createChangedTypesError();
         }
         return null;
     }
@@ -135,12 +144,8 @@ final class NodeJsPrepareGuard {
                         // An earlier refusal may precede the Unprepared of these reports.
                         refusedStreamIds.clear();
                         refusedStreamIds.set(streamId);
-                        throw createRefusal();
+                        throw createChangedTypesError();
                     }
                 });
-    }
-
-    private static CqlException createRefusal() {
-        return PreparedIds.createChangedTypesError(DriverKind.NODE_JS);
     }
 }

@@ -1,4 +1,4 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 /** The events for which a connection can register, under their names in the protocol. */
 enum EventType {

@@ -1,8 +1,8 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.cql.connection.UnpreparedReports.Report;
+import dev.tutti.cql.driver.UnpreparedReports.Report;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
@@ -23,46 +23,48 @@ import org.jspecify.annotations.Nullable;
  * <p>Most drivers silently omit a field that a bound user-defined type did not have when they prepared the statement.
  * So their outdated ids are accepted only with values that have all fields.
  */
-final class PreparedIds {
+public sealed class PreparedIds permits NodeJsPreparedIds {
     /** Several drivers prepare and retry without end, even if that gives the statement another id. */
     private static final int MAX_FUTILE_RETRY_COUNT = 32;
 
     /** After a restart, requests in flight and the PREPAREs of other statements briefly look like futile retries. */
     private static final long MIN_FUTILE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private final EventLoop loop;
-    private final StatementCache statements;
-    private final DriverKind driver;
-    private final UnpreparedReports reports;
-    private final @Nullable NodeJsPrepareGuard prepareGuard;
+    final EventLoop loop;
+    final StatementCache statements;
+    final UnpreparedReports reports;
+    private final DriverProfile driver;
     private long prepareCount;
 
-    PreparedIds(EventLoop loop, StatementCache statements, DriverKind driver) {
+    PreparedIds(EventLoop loop, StatementCache statements, DriverProfile driver, boolean mayEvictPendingReports) {
         this.loop = loop;
         this.statements = statements;
         this.driver = driver;
-        reports = new UnpreparedReports(loop, driver != DriverKind.NODE_JS);
-        prepareGuard = driver == DriverKind.NODE_JS ? new NodeJsPrepareGuard(loop, statements, reports) : null;
+        reports = new UnpreparedReports(loop, mayEvictPendingReports);
     }
 
     /**
      * Throws if the result of a PREPARE of statement would make the client encode values by the wrong types. Returns null
      * if it may be sent now, or else a future after which the check has to be repeated.
      */
-    @Nullable
-    CompletableFuture<Void> checkPrepare(CompiledStatement statement, int streamId, long requestIndex) {
-        return prepareGuard == null ? null : prepareGuard.checkPrepare(statement, streamId, requestIndex);
+    public @Nullable CompletableFuture<Void> checkPrepare(
+            CompiledStatement statement, int streamId, long requestIndex) {
+        return null;
     }
 
     /** Returns the requestIndex for {@link #checkPrepare}. */
-    long noteRequest(int streamId) {
-        return prepareGuard == null ? 0 : prepareGuard.noteRequest(streamId);
+    public long noteRequest(int streamId) {
+        return 0;
+    }
+
+    StatementId createId(CompiledStatement statement) {
+        return statement.id();
     }
 
     /** Writes the rest of the result of a PREPARE of statement. */
-    void writePrepared(CompiledStatement statement, ByteWriter output) {
+    public final void writePrepared(CompiledStatement statement, ByteWriter output) {
         prepareCount++;
-        StatementId id = driver == DriverKind.NODE_JS ? NodeJsPrepareGuard.createId(statement) : statement.id();
+        StatementId id = createId(statement);
         Report report = reports.findReport(id.key());
         if (report != null) {
             if (report.keepsId && (report.id.fieldVersion() == id.fieldVersion() || driver.encodesAllFields())) {
@@ -74,17 +76,18 @@ final class PreparedIds {
             report.wasPrepared = true;
             report.prepareOutcome.complete(true);
         }
-        // The Python driver stores the result columns under its old id even after an id mismatch.
+
         boolean mayReplaceOtherColumns =
-                driver == DriverKind.PYTHON && !reports.isEmpty() && (report == null || !id.equals(report.id));
+                driver.storesColumnsUnderOldId() && !reports.isEmpty() && (report == null || !id.equals(report.id));
         statement.writePrepared(output, id, id.equals(statement.id()) && !mayReplaceOtherColumns);
     }
 
     /** Returns the current statement of id, or throws the error that makes the driver or the application prepare it. */
-    CompiledStatement requireStatement(StatementId id, boolean acceptsOutdatedColumns, boolean isInBatch) {
+    public final CompiledStatement requireStatement(StatementId id, boolean skipsMetadata, boolean isInBatch) {
+        boolean acceptsOutdatedColumns = !skipsMetadata || driver.prefersResultColumns();
         CompiledStatement statement = statements.findPrepared(id.key());
         if (statement == null && driver.retriesWithOldId(isInBatch) && statements.hasChangedTypes(id.key())) {
-            throw createChangedTypesError(driver);
+            throw createChangedTypesError();
         }
         if (statement == null || (!acceptsOutdatedColumns && statement.id().resultVersion() != id.resultVersion())) {
             throw reportUnprepared(id, acceptsOutdatedColumns);
@@ -93,45 +96,33 @@ final class PreparedIds {
     }
 
     /** Throws unless values, in the order of the variables, cannot have lost a field that was added after id. */
-    void checkFields(StatementId id, CompiledStatement statement, byte[] @Nullable [] values, boolean isInBatch) {
+    public final void checkFields(
+            StatementId id, CompiledStatement statement, byte[] @Nullable [] values, boolean isInBatch) {
         if (id.fieldVersion() == statement.id().fieldVersion() || driver.encodesAllFields()) {
             return;
         }
         for (int index = 0; index < values.length; index++) {
             if (!UserType.hasAllFields(statement.variables().get(index).type(), values[index])) {
-                throw reportMissingField(id, statement.variables().get(index).name(), isInBatch);
+                String cause = "A field was added to the type of variable "
+                        + statement.variables().get(index).name() + "; ";
+                throw reportMissingField(id, cause, isInBatch);
             }
         }
     }
 
-    void close() {
+    public final void close() {
         reports.clear();
     }
 
-    private CqlException reportMissingField(StatementId id, String variableName, boolean isInBatch) {
-        String cause = "A field was added to the type of variable " + variableName + "; ";
-        if (driver == DriverKind.NODE_JS) {
-            // This driver retries a batch as it was, although it has the new fields for the next one.
-            Report report = reports.findReport(id.key());
-            if (isInBatch
-                    && report != null
-                    && report.wasPrepared
-                    && report.schemaEpoch == statements.getSchemaEpoch()) {
-                return CqlException.invalid(cause + "send the batch again");
-            }
-        } else if (driver.retriesWithOldId(isInBatch)) {
-            return CqlException.invalid(cause + getPrepareAdvice(driver));
-        }
-        return reportUnprepared(id, false);
+    CqlException reportMissingField(StatementId id, String cause, boolean isInBatch) {
+        return driver.retriesWithOldId(isInBatch)
+                ? CqlException.invalid(cause + driver.getPrepareAdvice())
+                : reportUnprepared(id, false);
     }
 
-    private CqlException reportUnprepared(StatementId id, boolean keepsId) {
+    CqlException reportUnprepared(StatementId id, boolean keepsId) {
         Report report = reports.addReport(id, statements.getSchemaEpoch());
-        if (prepareGuard != null) {
-            prepareGuard.noteUnprepared(id);
-        }
-        // The Node.js driver reads an id only when it has none.
-        report.keepsId = keepsId && driver != DriverKind.NODE_JS;
+        report.keepsId = keepsId;
         report.wasUnknown = !statements.containsPrepared(id.key());
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (report.prepareCount != prepareCount && report.futileRetryCount++ == 0) {
@@ -142,17 +133,11 @@ final class PreparedIds {
                 || nowNanos - report.firstFutileRetryNanos < MIN_FUTILE_PERIOD_NANOS) {
             return CqlException.unprepared(id.toBytes());
         }
-        return createChangedTypesError(driver);
+        return createChangedTypesError();
     }
 
-    static CqlException createChangedTypesError(DriverKind driver) {
+    final CqlException createChangedTypesError() {
         return CqlException.invalid(
-                "The types of the statement's bind variables have changed; " + getPrepareAdvice(driver));
-    }
-
-    private static String getPrepareAdvice(DriverKind driver) {
-        return driver == DriverKind.NODE_JS
-                ? "call client.metadata.clearPrepared() or restart the client"
-                : "prepare the statement again";
+                "The types of the statement's bind variables have changed; " + driver.getPrepareAdvice());
     }
 }

@@ -1,4 +1,4 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 /** The events that carry a node's client address, under their names in the protocol. */
 enum NodeEvent {

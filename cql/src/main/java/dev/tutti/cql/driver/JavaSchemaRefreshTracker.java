@@ -1,4 +1,4 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.core.runtime.EventLoop;
 import java.util.concurrent.TimeUnit;

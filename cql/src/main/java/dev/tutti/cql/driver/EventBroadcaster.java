@@ -1,4 +1,4 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  * Turns changes of metadata and liveness into the events for which connections have registered. Subscriptions are
  * thread-safe; changes arrive on the control loop.
  */
-final class EventBroadcaster {
+public final class EventBroadcaster {
     /** When all nodes are stopped together, each learns of the others within this time, and sends no client away. */
     private static final long DRAIN_ANNOUNCEMENT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -47,16 +47,18 @@ final class EventBroadcaster {
     /** The nodes that clients should leave. It is empty unless another node serves. */
     private volatile List<NodeInfo> drainingNodes = List.of();
 
-    EventBroadcaster(ClusterService cluster) {
+    public EventBroadcaster(ClusterService cluster) {
         this.cluster = cluster;
         localNodeId = cluster.getLocalNodeId();
         metadata = cluster.getMetadata();
         settledMetadata = metadata;
+        cluster.addMetadataListener(this::handleMetadataChange);
+        cluster.addStatusListener(this::handleStatusChange);
     }
 
-    void subscribe(EventSubscriber subscriber) {
+    public void subscribe(EventSubscriber subscriber) {
         if (subscribers.add(subscriber) && subscriber.ignoresDrainingNodes()) {
-            subscriber.getLoop().schedule(RETURN_ANNOUNCEMENT_DELAY_NANOS, () -> announceServingNodes(subscriber));
+            subscriber.loop.schedule(RETURN_ANNOUNCEMENT_DELAY_NANOS, () -> announceServingNodes(subscriber));
             subscriber.announceDrainedPeers(cluster.getMetadata().getNodes().stream()
                     .filter(node -> node.id() != localNodeId && drainedNodeIds.contains(node.id()))
                     .toList());
@@ -73,12 +75,12 @@ final class EventBroadcaster {
                 .forEach(node -> subscriber.announceStatusChange(NodeEvent.UP, node));
     }
 
-    void unsubscribe(EventSubscriber subscriber) {
+    public void unsubscribe(EventSubscriber subscriber) {
         subscribers.remove(subscriber);
     }
 
     /** Returns whether another node accepts clients. Thread-safe. */
-    boolean hasServingPeer() {
+    public boolean hasServingPeer() {
         return cluster.getMetadata().getNodes().stream()
                 .anyMatch(node -> node.id() != localNodeId && hasStatus(node, NodeStatus.SERVING));
     }
@@ -88,7 +90,7 @@ final class EventBroadcaster {
     }
 
     /** A draining node is not announced as DOWN, because gocql would abort its requests and other drivers ignore it. */
-    void handleStatusChange(int nodeId, NodeStatus status) {
+    private void handleStatusChange(int nodeId, NodeStatus status) {
         if (status == NodeStatus.SERVING) {
             drainedNodeIds.remove(nodeId);
         }
@@ -118,14 +120,10 @@ final class EventBroadcaster {
     }
 
     private void scheduleDrainAnnouncement(EventSubscriber subscriber) {
-        subscriber
-                .getLoop()
-                .schedule(
-                        DRAIN_ANNOUNCEMENT_DELAY_NANOS,
-                        () -> subscriber.announceDrainingNodes(drainingNodes, localNodeId));
+        subscriber.loop.schedule(DRAIN_ANNOUNCEMENT_DELAY_NANOS, () -> subscriber.announceDrainingNodes(drainingNodes));
     }
 
-    void handleMetadataChange(ClusterMetadata next) {
+    private void handleMetadataChange(ClusterMetadata next) {
         ClusterMetadata previous = metadata;
         metadata = next;
         if (SchemaCatalog.getSchemaEpoch(previous) != SchemaCatalog.getSchemaEpoch(next)) {
@@ -195,6 +193,6 @@ final class EventBroadcaster {
 
     /** Runs action on the loop of each subscriber. */
     private void broadcast(Consumer<EventSubscriber> action) {
-        subscribers.forEach(subscriber -> subscriber.getLoop().execute(() -> action.accept(subscriber)));
+        subscribers.forEach(subscriber -> subscriber.loop.execute(() -> action.accept(subscriber)));
     }
 }

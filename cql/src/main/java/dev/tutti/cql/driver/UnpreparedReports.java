@@ -1,4 +1,4 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;

@@ -1,21 +1,22 @@
-package dev.tutti.cql.connection;
+package dev.tutti.cql.driver;
 
 import dev.tutti.cluster.metadata.NodeInfo;
-import dev.tutti.cql.execution.CqlShard;
 import dev.tutti.cql.execution.Session;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 
 /**
  * Makes the Node.js driver leave each draining node, and reconnect afterwards. The driver closes the pool of a host in
  * another data center, but opens it again only if DOWN arrived meanwhile, no UP did, and any status event follows the
  * restored data center. See journal/bugs/drivers/nodejs-empty-pool.md. Confined to the control connection's loop.
  */
-final class NodeJsHostTracker {
+final class NodeJsSubscriber extends EventSubscriber {
+    /** A connection that registers this long after STARTUP has served requests, and replaces a control connection. */
+    private static final long MIN_POOLED_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** The time for the driver to apply the rows of the node tables. A blocked application takes longer, and handles
      * later events before the rows, so each status is repeated at the next read, which proves that they were applied. */
     private static final long ROW_PROCESSING_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
@@ -46,30 +47,42 @@ final class NodeJsHostTracker {
         }
     }
 
-    private final CqlShard shard;
-    private final Session session;
-    private final BiConsumer<NodeEvent, NodeInfo> eventSender;
+    private final long startupNanos;
     private final Map<Integer, Host> hostById = new LinkedHashMap<>();
 
-    NodeJsHostTracker(CqlShard shard, Session session, BiConsumer<NodeEvent, NodeInfo> eventSender) {
-        this.shard = shard;
-        this.session = session;
-        this.eventSender = eventSender;
+    NodeJsSubscriber(Session session, Runnable connectionCloser) {
+        super(session, connectionCloser);
+        startupNanos = loop.getClock().getMonotonicNanos();
+        session.setPeerReadListener(this::handlePeerRead);
     }
 
-    boolean hasIgnoredNodes() {
-        return hostById.values().stream().anyMatch(host -> host.state != State.UNCONFIRMED);
+    @Override
+    boolean ignoresDrainingNodes() {
+        return true;
+    }
+
+    /** The driver also has to stay until it has learned that each drained node belongs to its data center. */
+    @Override
+    public boolean isExpectedToLeave(boolean hasServingPeer) {
+        return hasServingPeer || hostById.values().stream().anyMatch(host -> host.state != State.UNCONFIRMED);
     }
 
     /** Adds nodes whose pools the driver may have closed on an earlier control connection. */
-    void addDrainedNodes(List<NodeInfo> nodes) {
-        nodes.forEach(node -> hostById.putIfAbsent(node.id(), new Host(node)));
-        updateRingView();
+    @Override
+    void announceDrainedPeers(List<NodeInfo> peers) {
+        if (loop.getClock().getMonotonicNanos() - startupNanos >= MIN_POOLED_AGE_NANOS) {
+            // The response to REGISTER goes first.
+            loop.execute(() -> {
+                peers.forEach(node -> hostById.putIfAbsent(node.id(), new Host(node)));
+                updateRingView();
+            });
+        }
     }
 
-    void setDrainingNodes(List<NodeInfo> nodes) {
+    @Override
+    void sendDrainEvents(List<NodeInfo> drainingNodes, List<NodeInfo> changedNodes) {
         hostById.values().forEach(host -> host.isDraining = false);
-        for (NodeInfo node : nodes) {
+        for (NodeInfo node : drainingNodes) {
             Host host = hostById.computeIfAbsent(node.id(), _ -> new Host(node));
             host.isDraining = true;
             host.state = host.state.isRestored() ? State.ANNOUNCED : host.state;
@@ -78,19 +91,20 @@ final class NodeJsHostTracker {
     }
 
     /** Sends event, except that UP waits until the driver has applied the true data center of node. */
-    void announceStatus(NodeEvent event, NodeInfo node) {
+    @Override
+    void announceStatusChange(NodeEvent event, NodeInfo node) {
         Host host = hostById.get(node.id());
         if (host != null) {
             host.node = node;
             host.lastStatus = event;
         }
         if (host == null || event != NodeEvent.UP) {
-            eventSender.accept(event, node);
+            sendNodeEvent(event, node);
         }
     }
 
     /** Runs before the response is written, so the driver handles these events with the rows of its previous read. */
-    void handlePeerRead() {
+    private void handlePeerRead() {
         for (Host host : List.copyOf(hostById.values())) {
             if (host.state == State.RESTORED) {
                 sendPeerStatus(NodeEvent.DOWN, host);
@@ -102,7 +116,7 @@ final class NodeJsHostTracker {
         var readStates = new LinkedHashMap<Host, State>();
         hostById.values().forEach(host -> readStates.put(host, host.state));
         if (!readStates.isEmpty()) {
-            shard.getLoop().schedule(ROW_PROCESSING_DELAY_NANOS, () -> {
+            loop.schedule(ROW_PROCESSING_DELAY_NANOS, () -> {
                 readStates.forEach(this::recordRowProcessing);
                 updateRingView();
             });
@@ -116,7 +130,7 @@ final class NodeJsHostTracker {
             host.state = State.UNCONFIRMED;
             // Any status starts the reconnection, but UP would leave the pool empty if it overtook the rows.
             sendPeerStatus(NodeEvent.DOWN, host);
-            eventSender.accept(NodeEvent.MOVED_NODE, host.node);
+            sendNodeEvent(NodeEvent.MOVED_NODE, host.node);
         }
     }
 
@@ -135,18 +149,18 @@ final class NodeJsHostTracker {
         }
         if (changedNode != null) {
             session.setRingView(session.getRingView().withRemoteNodeIds(remoteNodeIds));
-            eventSender.accept(NodeEvent.MOVED_NODE, changedNode);
+            sendNodeEvent(NodeEvent.MOVED_NODE, changedNode);
         }
     }
 
     /** The local node's pool contains the control connection, so it is still open. */
     private void sendPeerStatus(NodeEvent event, Host host) {
         if (!isLocal(host)) {
-            eventSender.accept(event, host.node);
+            sendNodeEvent(event, host.node);
         }
     }
 
     private boolean isLocal(Host host) {
-        return host.node.id() == shard.getCluster().getLocalNodeId();
+        return host.node.id() == cluster.getLocalNodeId();
     }
 }
