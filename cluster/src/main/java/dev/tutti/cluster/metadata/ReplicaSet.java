@@ -2,6 +2,7 @@ package dev.tutti.cluster.metadata;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -67,9 +68,18 @@ public record ReplicaSet(
         return index < 0 ? -1 : admissionEpochs[index];
     }
 
+    /** Returns the members that satisfy isIncluded, with the bit of each one's index in members. */
+    public int createMask(IntPredicate isIncluded) {
+        int mask = 0;
+        for (int slot = 0; slot < members.length; slot++) {
+            mask |= isIncluded.test(members[slot]) ? 1 << slot : 0;
+        }
+        return mask;
+    }
+
     /** Returns the size of the smallest subset of current that shares a node with every majority of current. */
     public int getIntersectionCount() {
-        return (current.length + 1) / 2;
+        return QuorumPolicy.getIntersectionCount(current.length);
     }
 
     /**

@@ -59,6 +59,7 @@ public final class ReplicaServer {
     }
 
     public void start() {
+        HealthProtocol.registerHandlers(shard);
         shard.transport().setHandler(MessageType.WRITE_REQUEST, this::handleWrite);
         shard.transport().setHandler(MessageType.READ_REQUEST, this::handleRead);
     }

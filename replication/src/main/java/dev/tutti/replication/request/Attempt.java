@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Endpoint;
@@ -9,43 +10,35 @@ import dev.tutti.replication.replica.ReplicaStatus;
 import java.util.function.Predicate;
 
 /**
- * One round of messages to a range's replicas on behalf of a request. It tracks which replicas are awaited, so a
- * duplicated or late response counts at most once. Confined to the coordinator's event loop.
+ * One round of messages to a range's replicas on behalf of a request. Confined to the coordinator's event loop.
  */
-abstract class Attempt implements ReplicaResponder {
+abstract class Attempt extends QuorumTracker implements ReplicaResponder {
     final Coordinator coordinator;
     final CoordinatedRequest<?> request;
     final Route route;
     final long startNanos;
-
-    int awaitedMask;
-    int succeededMask;
-    int failedMask;
 
     private long id;
     private boolean isActive;
     private int refusingSlot;
     private ReplicaStatus refusal = ReplicaStatus.UNREACHABLE;
 
-    Attempt(CoordinatedRequest<?> request, Route route, long nowNanos) {
+    Attempt(CoordinatedRequest<?> request, Route route, int succeededMask, long nowNanos) {
+        super(route.getPolicy(request.consistency), succeededMask);
         this.coordinator = request.coordinator;
         this.request = request;
         this.route = route;
         startNanos = nowNanos;
     }
 
-    /** Handles the response of an awaited replica. */
+    /** Handles the response of an awaited replica, which stays awaited until this records its outcome. */
     abstract void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result);
 
     /** Called while the attempt is slow: first at the hedge delay, then once more as overdue. */
     void hedge(boolean isOverdue) {}
 
     final void handleOverdue() {
-        for (int slot = 0; slot < route.peers.length; slot++) {
-            if (slot != route.localSlot && isAwaiting(slot)) {
-                coordinator.prober.suspectPeer(route.peers[slot]);
-            }
-        }
+        coordinator.peerHealth.suspectReplicas(route, getAwaitedMask());
         hedge(true);
     }
 
@@ -71,12 +64,12 @@ abstract class Attempt implements ReplicaResponder {
     }
 
     final boolean isAwaiting(int slot) {
-        return isActive && slot < route.peers.length && (awaitedMask & (1 << slot)) != 0;
+        return isActive && slot < route.peers.length && (getAwaitedMask() & (1 << slot)) != 0;
     }
 
     final void receive(int slot, ReplicaStatus status, long detail, ReadResult result) {
         if (isAwaiting(slot)) {
-            awaitedMask &= ~(1 << slot);
+
             handleResponse(slot, status, detail, result);
         }
     }
@@ -94,7 +87,7 @@ abstract class Attempt implements ReplicaResponder {
     public final void respond(ReplicaStatus status, long detail, ReadResult result) {
         if (status != ReplicaStatus.OK
                 || !isAwaiting(route.localSlot)
-                || !isSatisfied(1 << route.localSlot)
+                || !policy.isQuorum(1 << route.localSlot)
                 || !request.dependsOnTime(result)) {
             receive(route.localSlot, status, detail, result);
             return;
@@ -137,16 +130,12 @@ abstract class Attempt implements ReplicaResponder {
         return isSent;
     }
 
-    final void recordRefusal(int slot, ReplicaStatus status) {
-        failedMask |= 1 << slot;
+    final Status recordRefusal(int slot, ReplicaStatus status) {
         if (status != ReplicaStatus.UNREACHABLE || refusal == ReplicaStatus.UNREACHABLE) {
             refusingSlot = slot;
             refusal = status;
         }
-    }
-
-    final boolean isSatisfied(int mask) {
-        return route.isSatisfied(request.consistency, mask);
+        return recordFailure(slot);
     }
 
     /** Ends the attempt, and starts another once this shard has the epoch that the replica in slot reported. */
@@ -170,18 +159,21 @@ abstract class Attempt implements ReplicaResponder {
 
     final RequestFailure.Failed describeFailure() {
         String cause = "replica " + route.peers[refusingSlot].endpoint.address() + " " + describeRefusal(refusingSlot);
-        Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
+        QuorumPolicy.Group group = policy.getLimitingGroup(getSucceededMask());
         return new RequestFailure.Failed(
-                tally.requiredCount(), tally.count(), Integer.bitCount(failedMask), request.describeShortfall(cause));
+                group.requiredCount(),
+                group.countReplicas(getSucceededMask()),
+                Integer.bitCount(getFailedMask()),
+                request.describeShortfall(cause));
     }
 
     final void expire() {
         if (isActive) {
             deactivate();
         }
-        Route.Tally tally = route.countReplicas(request.consistency, succeededMask);
-        int requiredCount = tally.requiredCount();
-        int receivedCount = tally.count();
+        QuorumPolicy.Group group = policy.getLimitingGroup(getSucceededMask());
+        int requiredCount = group.requiredCount();
+        int receivedCount = group.countReplicas(getSucceededMask());
         String cause = receivedCount + " of " + requiredCount + " required replicas answered before the timeout";
         request.fail(new RequestFailure.TimedOut(requiredCount, receivedCount, request.describeShortfall(cause)));
     }

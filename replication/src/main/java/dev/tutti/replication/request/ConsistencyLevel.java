@@ -1,5 +1,8 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.cluster.metadata.ReplicaSet;
+
 /** How many of a range's replicas must answer a request. */
 public enum ConsistencyLevel {
     ONE,
@@ -8,12 +11,16 @@ public enum ConsistencyLevel {
     QUORUM,
     ALL;
 
+    public QuorumPolicy createPolicy(ReplicaSet replicas, int factor) {
+        return QuorumPolicy.forRequests(replicas, factor, this::getRequiredCount);
+    }
+
     public int getRequiredCount(int replicaCount) {
         return switch (this) {
             case ONE -> 1;
             case TWO -> 2;
             case THREE -> 3;
-            case QUORUM -> replicaCount / 2 + 1;
+            case QUORUM -> QuorumPolicy.getMajorityCount(replicaCount);
             case ALL -> replicaCount;
         };
     }

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
@@ -133,11 +134,11 @@ abstract class CoordinatedRequest<T> {
             return new RequestFailure.Invalid("the table was dropped or truncated during the request");
         }
         Route route = coordinator.routes.getRoute(table.keyspaceId(), range);
-        int aliveMask = getAliveMask(route);
-        if (!route.isSatisfied(consistency, aliveMask)) {
-            Route.Tally tally = route.countReplicas(consistency, aliveMask);
-            int requiredCount = tally.requiredCount();
-            int aliveCount = tally.count();
+        int aliveMask = coordinator.peerHealth.findAliveMask(route);
+        if (!route.getPolicy(consistency).isQuorum(aliveMask)) {
+            QuorumPolicy.Group group = route.getPolicy(consistency).getLimitingGroup(aliveMask);
+            int requiredCount = group.requiredCount();
+            int aliveCount = group.countReplicas(aliveMask);
             return new RequestFailure.Unavailable(
                     requiredCount,
                     aliveCount,
@@ -162,28 +163,10 @@ abstract class CoordinatedRequest<T> {
             switch (verdict) {
                 case BEHIND -> fail(UNTRUSTED_CLOCK);
                 case CONFIRMED -> hasPassedClockCheck = true;
-                case UNANSWERED -> suspectRemoteReplicas(route);
+                case UNANSWERED -> coordinator.peerHealth.suspectReplicas(route, route.allMask);
             }
             retry(CLOCK_CHECK_TIMEOUT);
         });
-    }
-
-    private void suspectRemoteReplicas(Route route) {
-        for (int slot = 0; slot < route.peers.length; slot++) {
-            if (slot != route.localSlot) {
-                coordinator.prober.suspectPeer(route.peers[slot]);
-            }
-        }
-    }
-
-    private int getAliveMask(Route route) {
-        int aliveMask = 0;
-        for (int slot = 0; slot < route.peers.length; slot++) {
-            if (slot == route.localSlot || coordinator.prober.isAlive(route.peers[slot])) {
-                aliveMask |= 1 << slot;
-            }
-        }
-        return aliveMask;
     }
 
     final boolean isFinished() {

@@ -38,9 +38,7 @@ public final class Coordinator {
     final HintService hints;
     final RouteTable routes;
     final AttemptTable attempts;
-    final PeerProber prober;
-    final WriteReadiness writeReadiness;
-    final FullDiskMonitor fullDisks;
+    final PeerHealth peerHealth;
     final PauseGuard pauseGuard;
     final HybridLogicalClock hybridLogicalClock;
     final HedgePolicy hedgePolicy;
@@ -53,7 +51,7 @@ public final class Coordinator {
     long inFlightBytes;
 
     private final RequestSettings settings;
-    private final PeerTable peers;
+
     private final ReadCoalescer coalescer;
     private final AdmissionQueue<WriteAcknowledgement> largeWrites;
     private final AdmissionQueue<PartitionPage> rangeScans;
@@ -71,14 +69,12 @@ public final class Coordinator {
         this.hints = hints;
         this.settings = settings;
         timeoutNanos = settings.timeout().toNanos();
-        peers = new PeerTable(shard);
-        routes = new RouteTable(shard, peers, shardCount);
+        peerHealth = new PeerHealth(shard, suspicions, timeoutNanos);
+        routes = new RouteTable(shard, peerHealth, shardCount);
         coalescer = new ReadCoalescer(
                 new ReadBatcher(shard.loop(), shard.storage()::prefetch),
                 (command, consistency, callback) -> startRead(command, null, consistency, callback));
-        prober = new PeerProber(shard, peers, suspicions, timeoutNanos);
-        writeReadiness = new WriteReadiness(shard, timeoutNanos);
-        fullDisks = new FullDiskMonitor(shard, timeoutNanos);
+
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
         rangeScans = new AdmissionQueue<>(
@@ -196,10 +192,7 @@ public final class Coordinator {
     }
 
     private void handleReadResponse(Endpoint sender, ByteReader payload) {
-        CoordinatorPeer peer = peers.findPeer(sender);
-        if (peer != null) {
-            peer.recordResponse();
-        }
+        peerHealth.recordReadResponse(sender);
         handleResponse(payload);
     }
 
@@ -219,11 +212,7 @@ public final class Coordinator {
     }
 
     private void handleDisconnect(Endpoint endpoint) {
-        CoordinatorPeer peer = peers.findPeer(endpoint);
-        if (peer != null) {
-            peer.doubtReadiness();
-            prober.suspectPeer(peer);
-        }
+        peerHealth.recordDisconnect(endpoint);
         attempts.failRequestsTo(endpoint);
     }
 }

@@ -1,10 +1,14 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.core.runtime.Endpoint;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What a coordinator has observed of one replica endpoint, to choose where reads go. Confined to its event loop. */
+/** What a coordinator has observed of one replica endpoint; see {@link PeerHealth}. Confined to its event loop. */
 final class CoordinatorPeer {
     /** How desirable a replica is for a read, best first. */
     enum Rank {
@@ -24,6 +28,19 @@ final class CoordinatorPeer {
         /** It has stalled for so long that only a probe, and no read, is sent to learn when that ends. */
         UNRESPONSIVE,
         DOWN
+    }
+
+    /** What the peer has reported for one keyspace since its readiness last came into doubt. */
+    static final class ReadinessReport {
+        BitSet readyRanges = new BitSet();
+        long expiryNanos;
+
+        @Nullable
+        CompletableFuture<Void> query;
+
+        ReadinessReport(long nowNanos) {
+            expiryNanos = nowNanos;
+        }
     }
 
     /** A stall of this many hedge delays makes a peer unresponsive. */
@@ -46,13 +63,13 @@ final class CoordinatorPeer {
      */
     final long distance;
 
-    /** Belongs to {@link PeerProber}, like isUnresponsive. */
+    // The state of PeerHealth's queries.
     boolean isBeingProbed;
+    boolean hasFailedProbe;
+    boolean isDiskBeingQueried;
 
-    boolean isUnresponsive;
-
-    /** Not null once the peer may be rebuilding: it has a new disk, has disconnected, or has refused a write for that. */
-    WriteReadiness.@Nullable Doubt doubt;
+    /** By keyspace id. Null until the peer has a new disk, has disconnected, or has refused a write as not ready. */
+    private @Nullable Map<Integer, ReadinessReport> readinessReports;
 
     private long lastMissedHlcTime = Long.MIN_VALUE;
     private boolean isAwaitingResponse;
@@ -91,7 +108,24 @@ final class CoordinatorPeer {
     }
 
     void doubtReadiness() {
-        doubt = new WriteReadiness.Doubt();
+        readinessReports = new HashMap<>();
+    }
+
+    boolean isReadinessInDoubt() {
+        return readinessReports != null;
+    }
+
+    /** Returns null unless the peer's readiness is in doubt. A new report has no ready range, and has expired. */
+    @Nullable
+    ReadinessReport getReadinessReport(int keyspaceId, long nowNanos) {
+        return readinessReports == null
+                ? null
+                : readinessReports.computeIfAbsent(keyspaceId, _ -> new ReadinessReport(nowNanos));
+    }
+
+    boolean isReady(int keyspaceId, int range, long nowNanos) {
+        ReadinessReport report = getReadinessReport(keyspaceId, nowNanos);
+        return report == null || report.readyRanges.get(range);
     }
 
     void recordResponse() {

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.ReadCommand;
@@ -29,7 +30,7 @@ final class FetchAttempt extends ReadAttempt {
     private boolean hasMismatch;
 
     FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
-        super(read, route, command, aliveMask, nowNanos);
+        super(read, route, command, aliveMask, 0, nowNanos);
         answers = new ReadResult[route.peers.length];
     }
 
@@ -54,7 +55,7 @@ final class FetchAttempt extends ReadAttempt {
             hasMismatch |= !result.hasSameContent(firstAnswer);
         }
         answers[slot] = status == ReplicaStatus.SAME_HASH ? firstAnswer : result;
-        recordSuccess(slot);
+        handleSuccess(slot);
     }
 
     @Override
@@ -124,7 +125,7 @@ final class FetchAttempt extends ReadAttempt {
                 awaitingBootstrapMask |= 1 << slot;
             }
         }
-        if (isSatisfied(holderMask | awaitingBootstrapMask)) {
+        if (policy.isQuorum(holderMask | awaitingBootstrapMask)) {
             finishRead(merge, nowNanos);
         } else {
             new RepairAttempt(this, merge, missingRows, holderMask, awaitingBootstrapMask, nowNanos).start();
@@ -145,9 +146,10 @@ final class FetchAttempt extends ReadAttempt {
     void abandon() {
         RequestFailure.Failed failure = describeFailure();
         if (getRefusal() == ReplicaStatus.NOT_READY) {
-            Route.Tally tally = route.countReplicas(read.consistency, aliveMask & ~failedMask);
-            int readyCount = Math.min(tally.count(), tally.requiredCount() - 1);
-            read.fail(new RequestFailure.Unavailable(tally.requiredCount(), readyCount, failure.message()));
+            int readyMask = aliveMask & ~getFailedMask();
+            QuorumPolicy.Group group = policy.getLimitingGroup(readyMask);
+            int readyCount = Math.min(group.countReplicas(readyMask), group.requiredCount() - 1);
+            read.fail(new RequestFailure.Unavailable(group.requiredCount(), readyCount, failure.message()));
             return;
         }
         // The Java driver shows the message of an Invalid error, but replaces that of a ReadFailure with its own.

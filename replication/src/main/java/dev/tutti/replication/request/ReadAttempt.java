@@ -21,11 +21,8 @@ abstract class ReadAttempt extends Attempt {
     /** The replicas that lacked a recent write. Others are asked before them. */
     int laggingMask;
 
-    /** The awaited replicas that the attempt no longer relies on. */
-    private int slowMask;
-
-    ReadAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
-        super(read, route, nowNanos);
+    ReadAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, int succeededMask, long nowNanos) {
+        super(read, route, succeededMask, nowNanos);
         this.read = read;
         this.command = command;
         this.aliveMask = aliveMask;
@@ -37,7 +34,7 @@ abstract class ReadAttempt extends Attempt {
     /** Handles a replica's answer, which is OK or SAME_HASH. */
     abstract void handleAnswer(int slot, ReplicaStatus status, ReadResult result);
 
-    /** Called once, after the attempt has ended with enough replicas in succeededMask. */
+    /** Called once, after the attempt has ended with a quorum. */
     abstract void complete();
 
     /** Called once, after the attempt has ended because too many replicas refused. */
@@ -96,6 +93,7 @@ abstract class ReadAttempt extends Attempt {
         }
         if (status == ReplicaStatus.PROVISIONAL_ONLY && (provisionalMask & (1 << slot)) == 0) {
             provisionalMask |= 1 << slot;
+            recordRetryable(slot);
         } else {
             recordRefusal(slot, status);
         }
@@ -109,13 +107,12 @@ abstract class ReadAttempt extends Attempt {
         } else {
             String message = read.describeShortfall("replicas keep differing on whether a large row exists");
             read.undecidedCount++;
-            read.retry(new RequestFailure.Failed(route.getRequiredCount(read.consistency), 0, 0, message));
+            read.retry(new RequestFailure.Failed(policy.getLimitingGroup(0).requiredCount(), 0, 0, message));
         }
     }
 
-    final void recordSuccess(int slot) {
-        succeededMask |= 1 << slot;
-        if (isSatisfied(succeededMask)) {
+    final void handleSuccess(int slot) {
+        if (recordSuccess(slot) == Status.SUCCEEDED) {
             deactivate();
             complete();
         }
@@ -124,17 +121,14 @@ abstract class ReadAttempt extends Attempt {
     @Override
     final void hedge(boolean isOverdue) {
         long nowNanos = coordinator.shard.getMonotonicNanos();
-        for (int mask = awaitedMask; mask != 0; mask &= mask - 1) {
-            int slot = Integer.numberOfTrailingZeros(mask);
-            if (slot != route.localSlot) {
-                route.peers[slot].recordLateOrRefusedRequest(nowNanos);
-            }
+        for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
+            route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
         }
-        int spareMask = route.getAllMask() & ~(succeededMask | awaitedMask | failedMask) & aliveMask;
+        int spareMask = getIdleMask() & aliveMask;
         if (spareMask != 0
                 && (isOverdue || (mayAnswerSooner(spareMask, nowNanos) && coordinator.hedgePolicy.tryAcquireHedge()))) {
             coordinator.counters.hedgedReadCount++;
-            slowMask = awaitedMask;
+            markAwaitedSlow();
             askReplicas(nowNanos);
         }
     }
@@ -143,23 +137,18 @@ abstract class ReadAttempt extends Attempt {
     private boolean mayAnswerSooner(int spareMask, long nowNanos) {
         int slot = selectReplica(spareMask, nowNanos);
         CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
-        return (route.getRetainedMask() & (1 << slot)) != 0
+        return (route.retainedMask & (1 << slot)) != 0
                 && rank != CoordinatorPeer.Rank.NOT_SERVING
                 && rank != CoordinatorPeer.Rank.UNRESPONSIVE;
     }
 
     final void askReplicas(long nowNanos) {
-        while (isActive()) {
-            int reliedMask = succeededMask | (awaitedMask & ~slowMask);
-            int candidateMask = route.getUsefulMask(read.consistency, reliedMask) & ~(awaitedMask | failedMask);
-            if (candidateMask == 0) {
-                if (!isSatisfied(succeededMask | awaitedMask)) {
-                    deactivate();
-                    abandon();
-                }
-                return;
-            }
-            ask(selectReplica(candidateMask, nowNanos), nowNanos);
+        while (isActive() && getStatus() == Status.NEEDS_REQUEST) {
+            ask(selectReplica(getCandidateMask(), nowNanos), nowNanos);
+        }
+        if (isActive() && getStatus() == Status.FAILED) {
+            deactivate();
+            abandon();
         }
     }
 
@@ -168,7 +157,7 @@ abstract class ReadAttempt extends Attempt {
         long bestCost = Long.MAX_VALUE;
         for (int mask = candidateMask; mask != 0; mask &= mask - 1) {
             int slot = Integer.numberOfTrailingZeros(mask);
-            long moveCost = (route.getRetainedMask() & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
+            long moveCost = (route.retainedMask & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
             long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1))
                     + moveCost
                     + route.peers[slot].distance;
@@ -194,12 +183,12 @@ abstract class ReadAttempt extends Attempt {
         CoordinatorPeer.Rank rank =
                 peer.getRank(nowNanos, coordinator.hedgePolicy.getDelayNanos(), route.watermarks[read.range]);
         if (rank == CoordinatorPeer.Rank.UNRESPONSIVE) {
-            coordinator.prober.suspectPeer(peer);
+            coordinator.peerHealth.suspectReplicas(route, 1 << slot);
             return rank;
         }
         // Replacing a retained replica takes a bootstrapping one, which may lack the partition and then needs a read
         // repair.
-        if ((route.getRetainedMask() & (1 << slot)) == 0) {
+        if ((route.retainedMask & (1 << slot)) == 0) {
             return CoordinatorPeer.Rank.LAGGING;
         }
         return coordinator.shard.cluster().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
@@ -218,8 +207,7 @@ abstract class ReadAttempt extends Attempt {
     }
 
     private void ask(int slot, long nowNanos) {
-        awaitedMask |= 1 << slot;
-        slowMask &= ~(1 << slot);
+        recordRequest(1 << slot);
         if (tryReplaceRead(slot)) {
             return;
         }

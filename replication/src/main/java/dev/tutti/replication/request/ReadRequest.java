@@ -73,7 +73,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
      * old to be in flight. A watermark that this coordinator has merely not heard for long does not count.
      */
     private long chooseHashedHlcTime(Route route, int aliveMask, long repairedHlcTime) {
-        boolean isStalled = aliveMask != route.getAllMask()
+        boolean isStalled = aliveMask != route.allMask
                 || repairedHlcTime == Convergence.NO_WATERMARK
                 || (isStalled(repairedHlcTime) && command.nowSeconds() < route.stallExpirySeconds);
         return isStalled && rangeScan == null ? Math.max(repairedHlcTime, getHlcTimeBefore(1)) : repairedHlcTime;

@@ -47,12 +47,18 @@ final class RepairAttempt extends ReadAttempt {
             int holderMask,
             int awaitingBootstrapMask,
             long nowNanos) {
-        super(fetch.read, fetch.route, merge.coveredCommand(), fetch.aliveMask, nowNanos);
+        super(
+                fetch.read,
+                fetch.route,
+                merge.coveredCommand(),
+                fetch.aliveMask,
+                holderMask | awaitingBootstrapMask,
+                nowNanos);
         this.merge = merge;
         this.missingRows = missingRows;
-        sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.succeededMask;
-        succeededMask = holderMask | awaitingBootstrapMask;
-        fetchedMask = fetch.succeededMask;
+        sourceMask = holderMask != 0 ? Integer.lowestOneBit(holderMask) : fetch.getSucceededMask();
+
+        fetchedMask = fetch.getSucceededMask();
         fetchStartNanos = fetch.startNanos;
         provisionalMask = fetch.provisionalMask;
     }
@@ -85,17 +91,18 @@ final class RepairAttempt extends ReadAttempt {
     @Override
     void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
         if (status == ReplicaStatus.SAME_HASH) {
-            recordSuccess(slot);
+            handleSuccess(slot);
             return;
         }
         if (merge.isDecided()
                 && (laggingMask & (1 << slot)) == 0
                 && mayBeInFlight(computeTimes(missingRows[slot]).maxHlcTime())) {
             laggingMask |= 1 << slot;
+            recordRetryable(slot);
             askReplicas(coordinator.shard.getMonotonicNanos());
             return;
         }
-        awaitedMask |= 1 << slot;
+        // The replica stays awaited until its pull ends.
         if ((pullingMask & (1 << slot)) == 0) {
             pullingMask |= 1 << slot;
             pullPartition(slot);
@@ -112,7 +119,7 @@ final class RepairAttempt extends ReadAttempt {
         coordinator.counters.repairedReadCount++;
         List<CompletableFuture<Long>> pulls = new ArrayList<>();
         for (int mask = sourceMask & ~(1 << slot); mask != 0; mask &= mask - 1) {
-            CoordinatorPeer source = route.peers[Integer.numberOfTrailingZeros(mask)];
+            CoordinatorPeer source = route.getFirstPeer(mask);
             pulls.add(coordinator
                     .shard
                     .convergence()
@@ -148,10 +155,10 @@ final class RepairAttempt extends ReadAttempt {
         if (!isAwaiting(slot)) {
             return;
         }
-        awaitedMask &= ~(1 << slot);
+
         // After a change of replicas, a bootstrap may have read the target before the pull reached it.
         if (isRepaired && coordinator.isCurrent(route, read.range)) {
-            recordSuccess(slot);
+            handleSuccess(slot);
         } else {
             handleRefusal(slot, ReplicaStatus.NOT_READY);
         }

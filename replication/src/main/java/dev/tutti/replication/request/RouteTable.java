@@ -26,10 +26,10 @@ final class RouteTable {
     private final ShardContext shard;
     private final int shardCount;
     private final Int2ObjectHashMap<KeyspaceRoutes> routesByKeyspaceId = new Int2ObjectHashMap<>();
-    private final PeerTable peers;
+    private final PeerHealth peerHealth;
 
-    RouteTable(ShardContext shard, PeerTable peers, int shardCount) {
-        this.peers = peers;
+    RouteTable(ShardContext shard, PeerHealth peerHealth, int shardCount) {
+        this.peerHealth = peerHealth;
         this.shard = shard;
         this.shardCount = shardCount;
         shard.metadata().addListener(routesByKeyspaceId::clear);
@@ -116,11 +116,9 @@ final class RouteTable {
             var members = new CoordinatorPeer[key.endpoints().size()];
             for (int slot = 0; slot < members.length; slot++) {
                 NodeInfo node = metadata.requireNode(key.replicas().members()[slot]);
-                members[slot] = peers.getPeer(node, key.endpoints().get(slot));
+
                 boolean isReplacement = key.replicas().getAdmissionEpoch(node.id()) == node.incarnationEpoch();
-                if (isReplacement && members[slot].doubt == null) {
-                    members[slot].doubtReadiness();
-                }
+                members[slot] = peerHealth.getPeer(node, key.endpoints().get(slot), isReplacement);
             }
             return new Route(
                     shard.metadata().createFence(key.replicas()),

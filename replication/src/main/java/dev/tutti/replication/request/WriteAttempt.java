@@ -24,7 +24,7 @@ final class WriteAttempt extends Attempt {
     private long quorumNanos;
 
     WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
-        super(write, route, nowNanos);
+        super(write, route, 0, nowNanos);
         this.write = write;
         this.mutation = mutation;
     }
@@ -33,7 +33,7 @@ final class WriteAttempt extends Attempt {
         activate();
         hlcTime = times.maxHlcTime();
         coordinator.inFlightBytes += mutation.rows().length;
-        awaitedMask = route.getAllMask();
+        recordRequest(route.allMask);
         for (int slot = 0; slot < route.peers.length && isActive(); slot++) {
             if (slot == route.localSlot) {
                 coordinator.replica.write(route.fence, mutation, times, this);
@@ -55,35 +55,30 @@ final class WriteAttempt extends Attempt {
         } else {
             handleRefusal(slot, status, detail);
         }
-        if (isActive() && (awaitedMask == 0 || (write.isFinished() && coordinator.isRetainingTooMuch()))) {
+        if (isActive() && (getAwaitedMask() == 0 || (write.isFinished() && coordinator.isRetainingTooMuch()))) {
             deactivate();
         }
     }
 
     /** A replica that acknowledges long after the others, as with a slow disk, would differ from them in reads. */
     private void handleAcknowledgement(int slot) {
-        boolean wasSatisfied = isSatisfied(succeededMask);
-        succeededMask |= 1 << slot;
-        if (wasSatisfied) {
+        boolean hadQuorum = policy.isQuorum(getSucceededMask());
+        Status progress = recordSuccess(slot);
+        if (hadQuorum) {
             long nowNanos = coordinator.shard.getMonotonicNanos();
             if (slot != route.localSlot
                     && nowNanos - quorumNanos > LATE_HEDGE_DELAYS * coordinator.hedgePolicy.getDelayNanos()) {
                 route.peers[slot].recordLateOrRefusedRequest(nowNanos);
             }
-        } else if (isSatisfied(succeededMask)) {
+        } else if (progress == Status.SUCCEEDED) {
             quorumNanos = coordinator.shard.getMonotonicNanos();
             write.succeed(WriteAcknowledgement.DURABLE, quorumNanos);
         }
     }
 
     private void handleRefusal(int slot, ReplicaStatus status, long detail) {
-        recordRefusal(slot, status);
-        if (status == ReplicaStatus.NOT_READY) {
-            coordinator.writeReadiness.recordRefusal(route, slot, write.range, startNanos);
-        }
-        if (status == ReplicaStatus.DISK_FULL && slot != route.localSlot) {
-            coordinator.fullDisks.recordFullDisk(route.peers[slot]);
-        }
+        Status progress = recordRefusal(slot, status);
+        coordinator.peerHealth.recordRefusedWrite(route, slot, write.range, status, startNanos);
         unreachableMask |= status == ReplicaStatus.UNREACHABLE ? 1 << slot : 0;
         overloadedMask |= status == ReplicaStatus.OVERLOADED ? 1 << slot : 0;
         boolean canExceedClosedTimestamp =
@@ -96,7 +91,7 @@ final class WriteAttempt extends Attempt {
         } else if (canExceedClosedTimestamp) {
             deactivate();
             write.retry(describeFailure());
-        } else if (!isSatisfied(succeededMask | awaitedMask)) {
+        } else if (progress == Status.FAILED) {
             write.fail(describeFailure());
         }
     }
@@ -105,16 +100,16 @@ final class WriteAttempt extends Attempt {
     void deactivate() {
         super.deactivate();
         coordinator.inFlightBytes -= mutation.rows().length;
-        if (isSatisfied(succeededMask)) {
+        if (getStatus() == Status.SUCCEEDED) {
             addHints(unreachableMask, HintCause.UNREACHABLE);
             addHints(overloadedMask, HintCause.OVERLOADED);
-            addHints(awaitedMask, HintCause.UNANSWERED);
+            addHints(getAwaitedMask(), HintCause.UNANSWERED);
         }
     }
 
     private void addHints(int missedMask, HintCause cause) {
         for (int mask = missedMask; mask != 0; mask &= mask - 1) {
-            CoordinatorPeer peer = route.peers[Integer.numberOfTrailingZeros(mask)];
+            CoordinatorPeer peer = route.getFirstPeer(mask);
             peer.recordMissedWrite(hlcTime);
             coordinator.hints.add(peer.endpoint, mutation, cause);
         }

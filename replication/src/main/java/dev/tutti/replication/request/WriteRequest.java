@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
@@ -34,17 +35,18 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
         if (!coordinator.shard.cluster().getClock().isSet()) {
             return UNTRUSTED_CLOCK;
         }
-        int unreadyMask = coordinator.writeReadiness.findUnreadyMask(route, range, aliveMask, nowNanos);
-        if (!wasSent && unreadyMask != 0 && !route.isSatisfied(consistency, aliveMask & ~unreadyMask)) {
+        QuorumPolicy policy = route.getPolicy(consistency);
+        int unreadyMask = coordinator.peerHealth.findUnreadyMask(route, range, aliveMask, nowNanos);
+        if (!wasSent && unreadyMask != 0 && !policy.isQuorum(aliveMask & ~unreadyMask)) {
             return awaitReadiness(route, aliveMask, unreadyMask, nowNanos);
         }
-        int fullMask = findFullMask(route, nowNanos);
-        if (fullMask != 0 && !route.isSatisfied(consistency, aliveMask & ~fullMask) && !mutation.isDeletion()) {
+        int fullMask = coordinator.peerHealth.findFullDiskMask(route, nowNanos);
+        if (fullMask != 0 && !policy.isQuorum(aliveMask & ~fullMask) && !mutation.isDeletion()) {
             // Drivers show the message of this error, but not that of a WriteFailure.
-            return new RequestFailure.Overloaded(
-                    "The disk of replica " + route.peers[Integer.numberOfTrailingZeros(fullMask)].endpoint.address()
-                            + " is full, and too few other replicas have space for consistency level " + consistency
-                            + ". Deletes, DROP and TRUNCATE still work");
+            return new RequestFailure.Overloaded("The disk of replica "
+                    + route.getFirstPeer(fullMask).endpoint.address()
+                    + " is full, and too few other replicas have space for consistency level " + consistency
+                    + ". Deletes, DROP and TRUNCATE still work");
         }
         long hlcTime = coordinator.hybridLogicalClock.generateHlcTime();
         // Storage and hints may still hold the rows of an earlier attempt.
@@ -67,28 +69,17 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
         return null;
     }
 
-    private int findFullMask(Route route, long nowNanos) {
-        int fullMask = 0;
-        for (int slot = 0; slot < route.peers.length; slot++) {
-            boolean isFull = slot == route.localSlot
-                    ? coordinator.shard.storage().isDiskFull()
-                    : route.peers[slot].hasFullDisk(nowNanos);
-            fullMask |= isFull ? 1 << slot : 0;
-        }
-        return fullMask;
-    }
-
     /** Starts over once a peer has said whether it is rebuilding, or returns the refusal if all have just said so. */
     private @Nullable RequestFailure awaitReadiness(Route route, int aliveMask, int unreadyMask, long nowNanos) {
-        Route.Tally tally = route.countReplicas(consistency, aliveMask & ~unreadyMask);
+        QuorumPolicy.Group group = route.getPolicy(consistency).getLimitingGroup(aliveMask & ~unreadyMask);
         var refusal = new RequestFailure.Unavailable(
-                tally.requiredCount(),
-                tally.count(),
+                group.requiredCount(),
+                group.countReplicas(aliveMask & ~unreadyMask),
                 "Cannot achieve consistency level " + consistency + ": replica "
-                        + route.peers[Integer.numberOfTrailingZeros(unreadyMask)].endpoint.address()
+                        + route.getFirstPeer(unreadyMask).endpoint.address()
                         + " is rebuilding, unreachable or waits for all other replicas to confirm its disk, and too few others"
                         + " are alive; start them, or see tutti status and tutti trust-disk");
-        CompletableFuture<?> report = coordinator.writeReadiness.refreshReports(route, unreadyMask, nowNanos);
+        CompletableFuture<?> report = coordinator.peerHealth.refreshReadiness(route, unreadyMask, nowNanos);
         if (report == null) {
             return refusal;
         }
@@ -105,7 +96,7 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
         return clockDependency == ClockDependency.VALUE
                 || (clockDependency == ClockDependency.TIMESTAMP
                         && route.localSlot != Route.NO_SLOT
-                        && route.isSatisfied(consistency, 1 << route.localSlot))
+                        && route.getPolicy(consistency).isQuorum(1 << route.localSlot))
                 || mutation.hasExpiringAtom();
     }
 

@@ -26,21 +26,21 @@ class RouteTest {
 
     @Test
     void countsDistinctReplicasOfStableRange() {
-        assertThat(stable.isSatisfied(ONE, createMask())).isFalse();
-        assertThat(stable.isSatisfied(ONE, createMask(2))).isTrue();
-        assertThat(stable.isSatisfied(QUORUM, createMask(2))).isFalse();
-        assertThat(stable.isSatisfied(QUORUM, createMask(0, 2))).isTrue();
-        assertThat(stable.isSatisfied(ALL, createMask(0, 2))).isFalse();
-        assertThat(stable.isSatisfied(ALL, createMask(0, 1, 2))).isTrue();
+        assertThat(stable.getPolicy(ONE).isQuorum(createMask())).isFalse();
+        assertThat(stable.getPolicy(ONE).isQuorum(createMask(2))).isTrue();
+        assertThat(stable.getPolicy(QUORUM).isQuorum(createMask(2))).isFalse();
+        assertThat(stable.getPolicy(QUORUM).isQuorum(createMask(0, 2))).isTrue();
+        assertThat(stable.getPolicy(ALL).isQuorum(createMask(0, 2))).isFalse();
+        assertThat(stable.getPolicy(ALL).isQuorum(createMask(0, 1, 2))).isTrue();
     }
 
     @Test
     void keepsQuorumSizeWhenClusterIsSmallerThanReplicationFactor() {
         Route route = createRoute(3, new int[] {0}, new int[] {0});
 
-        assertThat(route.getRequiredCount(QUORUM)).isEqualTo(2);
-        assertThat(route.isSatisfied(QUORUM, route.getAllMask())).isFalse();
-        assertThat(route.isSatisfied(ONE, route.getAllMask())).isTrue();
+        assertThat(route.getPolicy(QUORUM).getLimitingGroup(0).requiredCount()).isEqualTo(2);
+        assertThat(route.getPolicy(QUORUM).isQuorum(route.allMask)).isFalse();
+        assertThat(route.getPolicy(ONE).isQuorum(route.allMask)).isTrue();
         assertThat(route.localSlot).isEqualTo(Route.NO_SLOT);
     }
 
@@ -48,40 +48,41 @@ class RouteTest {
     void keepsQuorumSizeWhileRangeMovesToFewerNodesThanReplicationFactor() {
         Route route = createRoute(5, new int[] {0}, new int[] {0, 1});
 
-        assertThat(route.isSatisfied(QUORUM, route.getAllMask())).isFalse();
-        assertThat(route.isSatisfied(ALL, route.getAllMask())).isFalse();
-        assertThat(route.isSatisfied(ONE, route.getAllMask())).isTrue();
-        assertThat(createRoute(3, new int[] {0}, THREE_NODES).isSatisfied(QUORUM, createMask(0, 1)))
+        assertThat(route.getPolicy(QUORUM).isQuorum(route.allMask)).isFalse();
+        assertThat(route.getPolicy(ALL).isQuorum(route.allMask)).isFalse();
+        assertThat(route.getPolicy(ONE).isQuorum(route.allMask)).isTrue();
+        assertThat(createRoute(3, new int[] {0}, THREE_NODES).getPolicy(QUORUM).isQuorum(createMask(0, 1)))
                 .isTrue();
     }
 
     @Test
     void reportsTheCountsOfTheReplicasThatAreTooFew() {
         for (ConsistencyLevel consistency : ConsistencyLevel.values()) {
-            for (int mask = 0; mask <= moving.getAllMask(); mask++) {
-                Route.Tally tally = moving.countReplicas(consistency, mask);
+            for (int mask = 0; mask <= moving.allMask; mask++) {
+                var group = moving.getPolicy(consistency).getLimitingGroup(mask);
 
-                assertThat(tally.count() >= tally.requiredCount()).isEqualTo(moving.isSatisfied(consistency, mask));
+                assertThat(group.countReplicas(mask) >= group.requiredCount())
+                        .isEqualTo(moving.getPolicy(consistency).isQuorum(mask));
             }
         }
     }
 
     @Test
     void requiresConsistencyLevelBeforeAndAfterMove() {
-        assertThat(moving.isSatisfied(QUORUM, createMask(0, 1))).isFalse();
-        assertThat(moving.isSatisfied(QUORUM, createMask(2, 3))).isFalse();
-        assertThat(moving.isSatisfied(QUORUM, createMask(1, 2))).isTrue();
-        assertThat(moving.isSatisfied(QUORUM, createMask(0, 1, 3))).isTrue();
-        assertThat(moving.isSatisfied(ONE, createMask(3))).isFalse();
-        assertThat(moving.isSatisfied(ALL, createMask(0, 1, 2))).isFalse();
+        assertThat(moving.getPolicy(QUORUM).isQuorum(createMask(0, 1))).isFalse();
+        assertThat(moving.getPolicy(QUORUM).isQuorum(createMask(2, 3))).isFalse();
+        assertThat(moving.getPolicy(QUORUM).isQuorum(createMask(1, 2))).isTrue();
+        assertThat(moving.getPolicy(QUORUM).isQuorum(createMask(0, 1, 3))).isTrue();
+        assertThat(moving.getPolicy(ONE).isQuorum(createMask(3))).isFalse();
+        assertThat(moving.getPolicy(ALL).isQuorum(createMask(0, 1, 2))).isFalse();
     }
 
     @Test
     void offersOnlyReplicasThatCountTowardAnIncompleteQuorum() {
-        assertThat(moving.getUsefulMask(QUORUM, createMask(0, 1))).isEqualTo(createMask(2, 3));
-        assertThat(moving.getUsefulMask(QUORUM, createMask(2, 3))).isEqualTo(createMask(0, 1));
-        assertThat(moving.getUsefulMask(QUORUM, createMask(1, 2))).isZero();
-        assertThat(moving.getRetainedMask()).isEqualTo(createMask(1, 2));
+        assertThat(moving.getPolicy(QUORUM).getUsefulMask(createMask(0, 1))).isEqualTo(createMask(2, 3));
+        assertThat(moving.getPolicy(QUORUM).getUsefulMask(createMask(2, 3))).isEqualTo(createMask(0, 1));
+        assertThat(moving.getPolicy(QUORUM).getUsefulMask(createMask(1, 2))).isZero();
+        assertThat(moving.retainedMask).isEqualTo(createMask(1, 2));
     }
 
     @Test
@@ -106,8 +107,8 @@ class RouteTest {
                 IntStream.range(0, factor).toArray(),
                 IntStream.range(factor, 2 * factor).toArray());
 
-        assertThat(route.isSatisfied(ALL, route.getAllMask())).isTrue();
-        assertThat(route.isSatisfied(ALL, route.getAllMask() & ~createMask(2 * factor - 1)))
+        assertThat(route.getPolicy(ALL).isQuorum(route.allMask)).isTrue();
+        assertThat(route.getPolicy(ALL).isQuorum(route.allMask & ~createMask(2 * factor - 1)))
                 .isFalse();
     }
 
@@ -118,8 +119,8 @@ class RouteTest {
     }
 
     private static List<Integer> listQuorums(Route route) {
-        return IntStream.rangeClosed(0, route.getAllMask())
-                .filter(mask -> route.isSatisfied(QUORUM, mask))
+        return IntStream.rangeClosed(0, route.allMask)
+                .filter(mask -> route.getPolicy(QUORUM).isQuorum(mask))
                 .boxed()
                 .toList();
     }
