@@ -12,8 +12,6 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.gossip.ClockMonitor;
-import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.AddressBook;
@@ -39,6 +37,7 @@ import dev.tutti.cluster.paxos.LateWriteDetector;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.cluster.paxos.VoteStore;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
@@ -63,8 +62,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final StartKind startKind;
     private final boolean isNewDisk;
     private final LivenessTable livenessTable = new LivenessTable();
-    private final ClockMonitor clockMonitor;
-    private final ClusterClock clock;
+    private final TimeService time;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
     private final EpochApplicationWaiter epochApplications;
@@ -100,20 +98,20 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 new AddressBook(loop.getClock()),
                 localNode.id(),
                 settings.probeInterval().toNanos());
-        clockMonitor = new ClockMonitor(loop.getClock(), settings.maxClockOffset());
-        clock = new ClusterClock(loop.getClock(), clockMonitor, settings.maxClockOffset());
+        time = new TimeService(loop.getClock(), settings.maxClockOffset());
         fetcher = new EpochFetcher(context);
         lease = new MetadataLease(context, fetcher, marker);
         broadcaster = new EpochBroadcaster(context, fetcher, lease, livenessTable::isAlive);
         epochApplications = new EpochApplicationWaiter(context, broadcaster, livenessTable::isAlive);
         foreignClusterCheck =
                 new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally);
-        gossiper = new Gossiper(context, fetcher, lease, livenessTable, clockMonitor, clock, foreignClusterCheck);
-        clock.setPauseListener(() -> loop.execute(() -> {
-            lease.expire();
-            gossiper.pingNeighbours();
-        }));
-        proposer = new Proposer(context, fetcher, broadcaster, livenessTable, clockMonitor::isWallTimeTrusted, clock);
+        gossiper = new Gossiper(context, fetcher, lease, livenessTable, time, foreignClusterCheck);
+        time.getClusterClock()
+                .setPauseListener(() -> loop.execute(() -> {
+                    lease.expire();
+                    gossiper.pingNeighbours();
+                }));
+        proposer = new Proposer(context, fetcher, broadcaster, livenessTable, time);
         soleAcceptorGuard = new SoleAcceptorGuard(
                 context,
                 fetcher,
@@ -231,13 +229,13 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         foreignClusterCheck.startSeedProbes();
         Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
-        CreationTimeCorrector.start(context, proposer, livenessTable::isAlive);
+        CreationTimeCorrector.start(context, proposer, livenessTable::isAlive, time);
         confirmer.start();
         lateWrites.start();
         lateChanges.start();
         intentCoordinator.start();
         context.log().addListener(this::handleMetadata);
-        livenessTable.addListener((nodeId, status) -> {
+        livenessTable.addStatusListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
             maintenance.scheduleCheck();
         });
@@ -307,6 +305,16 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
+    public Liveness getLiveness() {
+        return livenessTable;
+    }
+
+    @Override
+    public TimeService getTimeService() {
+        return time;
+    }
+
+    @Override
     public int getLocalNodeId() {
         return context.localNodeId();
     }
@@ -324,11 +332,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     @Override
     public void addMetadataListener(Consumer<ClusterMetadata> listener) {
         context.log().addListener(listener);
-    }
-
-    @Override
-    public void addStatusListener(StatusListener listener) {
-        livenessTable.addListener(listener);
     }
 
     @Override
@@ -455,11 +458,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
-    public NodeStatus getNodeStatus(int nodeId) {
-        return livenessTable.getStatus(nodeId);
-    }
-
-    @Override
     public CompletableFuture<Long> fetchBootId(int nodeId) {
         return Futures.callOn(context.loop(), () -> gossiper.fetchBootId(nodeId));
     }
@@ -470,37 +468,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
-    public long getClockUncertaintyMicros() {
-        return clockMonitor.getUncertaintyMicros();
-    }
-
-    @Override
-    public boolean isClockTrusted() {
-        return clockMonitor.isTrusted();
-    }
-
-    @Override
-    public long estimateWallMicros() {
-        long wallMicros = context.loop().getClock().getWallMicros();
-        return clockMonitor.isWallTimeTrusted(wallMicros)
-                ? wallMicros
-                : wallMicros - clockMonitor.computeOffsetMicros();
-    }
-
-    @Override
-    public boolean isWallTimeTrusted(long wallMicros) {
-        return clockMonitor.isWallTimeTrusted(wallMicros);
-    }
-
-    @Override
-    public ClusterClock getClock() {
-        return clock;
-    }
-
-    @Override
     public CompletableFuture<MembershipStatus> getStatus() {
-        return CompletableFuture.supplyAsync(
-                () -> MembershipStatus.collect(this, clockMonitor, acceptor.isFenced()), context.loop());
+        return CompletableFuture.supplyAsync(() -> MembershipStatus.collect(this, acceptor.isFenced()), context.loop());
     }
 
     @Override

@@ -3,36 +3,26 @@ package dev.tutti.cluster;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * A member's access to metadata and liveness. Thread-safe. Listeners run and futures complete on the control loop, so
- * callers on other loops must hop back.
+ * A member's services, and the operations that change its membership or the metadata. Thread-safe. Futures complete on
+ * the control loop, so callers on other loops must hop back.
  */
-public interface ClusterService {
-    interface StatusListener {
-        void handleStatusChange(int nodeId, NodeStatus status);
-    }
+public interface ClusterService extends MetadataView {
+    Liveness getLiveness();
 
-    /** Returns the latest epoch that is durable on this node. */
-    ClusterMetadata getMetadata();
-
-    int getLocalNodeId();
+    TimeService getTimeService();
 
     StartKind getStartKind();
 
     /** Returns whether this process created the disk's identity. Any other disk may be an old copy. */
     boolean isNewDisk();
-
-    /** Adds a listener for later epochs. They arrive in ascending order, but some may be skipped. */
-    void addMetadataListener(Consumer<ClusterMetadata> listener);
-
-    void addStatusListener(StatusListener listener);
 
     /**
      * Has the change decided. The result, which contains it, comes once every live node has applied it or 1.5 probe
@@ -78,30 +68,6 @@ public interface ClusterService {
     /** Completes with true once {@link #getMetadata} has none of intents, or with false after 3 probe intervals. */
     CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents);
 
-    /** Returns whether statements may be planned by {@link #getMetadata} at this monotonic time. One volatile read. */
-    boolean hasMetadataLease(long nowNanos);
-
-    /** Completes with true once {@link #hasMetadataLease} holds, or with false after at most 2.5 probe intervals. */
-    CompletableFuture<Boolean> waitForMetadataLease();
-
-    /**
-     * Returns the latest epoch for which this node has answered that it refuses statements, or 0 once it has stored that
-     * schema and those roles. Its replicas must serve no coordinator with an earlier epoch. One volatile read.
-     */
-    long getRefusedEpoch();
-
-    /**
-     * Returns whether the members that this node sees down are at least half of all and can decide epochs, or this node
-     * is the only acceptor of an epoch that may be obsolete.
-     */
-    boolean isInMinority();
-
-    /**
-     * Returns metadata of at least this epoch, asking the node at sourceAddress, which is known to have it. Cheap to
-     * call repeatedly. Fails with {@link dev.tutti.core.runtime.RpcException} after a few seconds.
-     */
-    CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress);
-
     /**
      * Completes once every majority of each of replicaGroups has a node that holds the epoch durably, or once {@link
      * #waitUntilMembersApplyEpoch} would succeed, with the addresses of the unresponsive members. Fails with {@link
@@ -123,45 +89,14 @@ public interface ClusterService {
      */
     CompletableFuture<List<String>> findUnresponsiveMembers(long epoch);
 
-    /**
-     * Returns whether the other acceptors confirm that no epoch after this one was decided before the call. It does not
-     * rely on this node's disk. False if too few of them answer, or if epoch is not this node's latest.
-     */
-    CompletableFuture<Boolean> confirmLatestEpoch(long epoch);
-
-    /** Returns DOWN for a node that is not a member. One array read. */
-    NodeStatus getNodeStatus(int nodeId);
-
     /** Asks a member for the random id of its current start. Fails with {@link dev.tutti.core.runtime.RpcException}. */
     CompletableFuture<Long> fetchBootId(int nodeId);
-
-    default boolean isAlive(int nodeId) {
-        return getNodeStatus(nodeId) != NodeStatus.DOWN;
-    }
 
     /**
      * Announces this node's status, which is STARTING at first. A new node gets ranges only after it has announced
      * SERVING. Announce DOWN just before a planned stop.
      */
     void setLocalStatus(NodeStatus status);
-
-    /**
-     * Returns whether the wall clock is now within the allowed offset of most measured peers, this node included. A
-     * jump is noticed by the next call. False until a peer has been measured, unless the node is the only member.
-     */
-    boolean isClockTrusted();
-
-    /** The same for wallMicros, which the caller has just read. The clock may have been corrected since. */
-    boolean isWallTimeTrusted(long wallMicros);
-
-    /** Returns the local wall time if it is trusted, or else the median of the measured peers'. */
-    long estimateWallMicros();
-
-    /** Returns how far a trusted wall clock may have drifted since a peer confirmed it, or 0 if that was recent. */
-    long getClockUncertaintyMicros();
-
-    /** Returns the clock of HLC times, closed timestamps and watermarks. */
-    ClusterClock getClock();
 
     CompletableFuture<MembershipStatus> getStatus();
 

@@ -1,11 +1,11 @@
 package dev.tutti.cluster;
 
-import dev.tutti.cluster.gossip.ClockMonitor;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.time.TimeService;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -46,7 +46,7 @@ public record MembershipStatus(
             double ownership,
             int pendingBootstrapRangeCount) {}
 
-    static MembershipStatus collect(ClusterService cluster, ClockMonitor clockMonitor, boolean isAcceptorFenced) {
+    static MembershipStatus collect(ClusterService cluster, boolean isAcceptorFenced) {
         ClusterMetadata metadata = cluster.getMetadata();
         int nodeIdLimit = metadata.getCheckpoint().topology().nextNodeId();
         var maxOwnedCounts = new int[nodeIdLimit];
@@ -67,20 +67,21 @@ public record MembershipStatus(
                         node.address(),
                         node.rack(),
                         node.state(),
-                        cluster.getNodeStatus(node.id()),
+                        cluster.getLiveness().getNodeStatus(node.id()),
                         metadata.getAcceptorIds().contains(node.id()),
                         (double) maxOwnedCounts[node.id()] / metadata.getRangeCount(),
                         pendingBootstrapCounts[node.id()]))
                 .toList();
+        TimeService time = cluster.getTimeService();
         return new MembershipStatus(
                 metadata.getIdentity().name(),
                 metadata.getIdentity().id(),
                 metadata.getEpoch(),
                 cluster.getLocalNodeId(),
-                clockMonitor.isMeasured(),
-                clockMonitor.isTrusted(),
-                clockMonitor.computeOffsetMicros(),
-                cluster.getClock().getLagMicros(),
+                time.isClockMeasured(),
+                time.isClockTrusted(),
+                time.computeOffsetMicros(),
+                time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
                 members);

@@ -114,7 +114,8 @@ class LivenessTest {
         drifting.machine.getClock().setRate(1.08, false);
         cluster.runForSeconds(25);
 
-        assertThat(cluster.select(node -> !node.getService().isClockTrusted())).containsExactly(drifting);
+        assertThat(cluster.select(node -> !node.getService().getTimeService().isClockTrusted()))
+                .containsExactly(drifting);
     }
 
     @Test
@@ -129,7 +130,7 @@ class LivenessTest {
         drifting.machine.getClock().setRate(1.08, false);
         cluster.runForSeconds(25);
 
-        assertThat(drifting.getService().isClockTrusted()).isFalse();
+        assertThat(drifting.getService().getTimeService().isClockTrusted()).isFalse();
     }
 
     @Test
@@ -146,7 +147,8 @@ class LivenessTest {
 
         for (int second = 0; second < 60; second++) {
             cluster.runForSeconds(1);
-            assertThat(cluster.select(node -> !node.getService().isClockTrusted()))
+            assertThat(cluster.select(
+                            node -> !node.getService().getTimeService().isClockTrusted()))
                     .containsExactly(cluster.get(2));
         }
     }
@@ -159,13 +161,14 @@ class LivenessTest {
             Node wrong = cluster.get(1);
 
             wrong.machine.getClock().setOffsetMicros(offsetMicros);
-            assertThat(wrong.getService().isClockTrusted()).isFalse();
+            assertThat(wrong.getService().getTimeService().isClockTrusted()).isFalse();
             cluster.runForSeconds(30);
-            assertThat(cluster.select(node -> !node.getService().isClockTrusted()))
+            assertThat(cluster.select(
+                            node -> !node.getService().getTimeService().isClockTrusted()))
                     .containsExactly(wrong);
 
             wrong.machine.getClock().setOffsetMicros(0);
-            assertThat(wrong.getService().isClockTrusted()).isTrue();
+            assertThat(wrong.getService().getTimeService().isClockTrusted()).isTrue();
         }
     }
 
@@ -178,7 +181,8 @@ class LivenessTest {
             rack.forEach(node -> node.machine.getClock().setOffsetMicros(60_000_000));
             cluster.runForSeconds(10);
 
-            assertThat(cluster.select(node -> !node.getService().isClockTrusted()))
+            assertThat(cluster.select(
+                            node -> !node.getService().getTimeService().isClockTrusted()))
                     .isEqualTo(rack);
         }
     }
@@ -200,7 +204,8 @@ class LivenessTest {
         TestCluster cluster = TestCluster.start(3);
         cluster.nodes.forEach(node -> node.machine.losePower());
 
-        assertThat(cluster.get(0).start().getService().isClockTrusted()).isFalse();
+        assertThat(cluster.get(0).start().getService().getTimeService().isClockTrusted())
+                .isFalse();
 
         cluster.get(1).start();
         cluster.waitUntilFormed(Duration.ofSeconds(5));
@@ -208,7 +213,7 @@ class LivenessTest {
 
     private static List<Integer> recordConvictions(List<Node> observers) {
         var convictedIds = new ArrayList<Integer>();
-        observers.forEach(observer -> observer.getService().addStatusListener((nodeId, status) -> {
+        observers.forEach(observer -> observer.getService().getLiveness().addStatusListener((nodeId, status) -> {
             if (status == NodeStatus.DOWN) {
                 convictedIds.add(nodeId);
             }

@@ -183,14 +183,17 @@ final class TestCluster {
         waitUntil(
                 timeout,
                 () -> running.stream().allMatch(Node::isServing)
-                        && running.stream().allMatch(node -> node.getService().isClockTrusted())
+                        && running.stream()
+                                .allMatch(node ->
+                                        node.getService().getTimeService().isClockTrusted())
                         && isStatusEverywhere(running, running, NodeStatus.SERVING));
     }
 
     static boolean isStatusEverywhere(List<Node> observers, List<Node> subjects, NodeStatus expected) {
         return observers.stream()
                 .allMatch(observer -> subjects.stream()
-                        .allMatch(subject -> observer.getService().getNodeStatus(subject.getId()) == expected));
+                        .allMatch(subject ->
+                                observer.getService().getLiveness().getNodeStatus(subject.getId()) == expected));
     }
 
     /** Returns the simulated time that passed until the condition held. */

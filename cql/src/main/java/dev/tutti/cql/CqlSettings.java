@@ -1,5 +1,7 @@
 package dev.tutti.cql;
 
+import java.time.Duration;
+
 /**
  * The settings of the CQL front end.
  *
@@ -9,6 +11,8 @@ package dev.tutti.cql;
  * @param maxInFlightRequestsPerShard requests beyond this count are answered with Overloaded
  * @param maxPageBytes a page ends early once it has this size; an unpaged result fails at 16 times this size
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
+ * @param maxTimestampLead how far a write's timestamp may be ahead of the node's clock; it hides later writes that long
+ * @param maxTimestampLag how far a request's default timestamp may be behind the node's clock when the request arrives
  * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that invalidate writes succeed once quorums
  *     know them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges
  *     writes below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see
@@ -24,8 +28,32 @@ public record CqlSettings(
         int maxInFlightRequestsPerShard,
         int maxPageBytes,
         long statementCacheBytes,
+        Duration maxTimestampLead,
+        Duration maxTimestampLag,
+        Duration statementOrderTolerance,
         boolean allowChangesWithSilentNodes,
         boolean allowPartialWritesInLargeResults) {
-    public static final CqlSettings DEFAULTS =
-            new CqlSettings(9042, 16 << 20, 64 << 10, 8_192, 4 << 20, 32L << 20, false, false);
+    public static final CqlSettings DEFAULTS = new CqlSettings(
+            9042,
+            16 << 20,
+            64 << 10,
+            8_192,
+            4 << 20,
+            32L << 20,
+            Duration.ofSeconds(2),
+            Duration.ofSeconds(10),
+            Duration.ZERO,
+            false,
+            false);
+
+    public CqlSettings {
+        if (!maxTimestampLead.isPositive() || !maxTimestampLag.isPositive()) {
+            throw new IllegalArgumentException("maxTimestampLead=" + maxTimestampLead + " and maxTimestampLag="
+                    + maxTimestampLag + " must be positive");
+        }
+        if (statementOrderTolerance.isNegative()) {
+            throw new IllegalArgumentException(
+                    "statementOrderTolerance=" + statementOrderTolerance + " must not be negative");
+        }
+    }
 }

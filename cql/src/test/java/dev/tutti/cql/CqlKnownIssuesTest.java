@@ -21,8 +21,7 @@ import org.junit.jupiter.api.Test;
 class CqlKnownIssuesTest {
     private static final int MAX_PAGE_BYTES = 10_000;
 
-    private final TestNode node =
-            new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, MAX_PAGE_BYTES, 1 << 20, false, false));
+    private final TestNode node = new TestNode(TestNode.createSettings(1 << 20, 1 << 10, 100, MAX_PAGE_BYTES, 1 << 20));
 
     @Test
     @ExpectedFailure("values of all pages")

@@ -340,8 +340,7 @@ class DriverSchemaChangeTest {
 
     @Test
     void reportsNoChangeToNodeJsForRepeatedEvictionsAfterAnAddedField() {
-        CqlService service =
-                node.createService(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 20, 16 << 10, false, false));
+        CqlService service = node.createService(TestNode.createSettings(1 << 20, 1 << 10, 100, 1 << 20, 16 << 10));
         TestClient client = connect(service, Driver.NODE_JS);
         TestClient other = connect(service, Driver.JAVA_4);
         ByteBuffer point = ByteBuffer.allocate(12)

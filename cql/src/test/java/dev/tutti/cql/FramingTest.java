@@ -23,8 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FramingTest {
     private static final String SELECT = "SELECT key FROM system.local";
 
-    private final TestNode node =
-            new TestNode(new CqlSettings(9042, 10_000, 1_000, 4, 1 << 20, 1 << 20, false, false), 80_000);
+    private final TestNode node = new TestNode(TestNode.createSettings(10_000, 1_000, 4, 1 << 20, 1 << 20), 80_000);
 
     private static byte[] encodePadded(TestClient client, int streamId, int paddingLength) {
         return client.encode(streamId, new Query(SELECT + " ".repeat(paddingLength)));

@@ -1,6 +1,8 @@
 package dev.tutti.cql;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.StartKind;
@@ -9,10 +11,11 @@ import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
+import dev.tutti.core.runtime.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,18 +25,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Cluster metadata without a network: every valid change is decided at once. */
-final class InMemoryCluster implements ClusterService {
+final class InMemoryCluster implements ClusterService, Liveness {
     private static final int RANGE_COUNT = 4096;
 
     private final Map<Integer, NodeStatus> statuses = new HashMap<>();
     private final List<Consumer<ClusterMetadata>> metadataListeners = new ArrayList<>();
     private final List<StatusListener> statusListeners = new ArrayList<>();
+    private final TimeService time;
     private ClusterMetadata metadata;
     private long wallMicros;
     private long lastChangeSendNanos;
     private boolean isInMinority;
 
-    InMemoryCluster(String address, int protocolVersion) {
+    InMemoryCluster(String address, int protocolVersion, Clock clock) {
+        time = new TimeService(clock, ClusterSettings.DEFAULT.maxClockOffset());
+        time.setOnlyMember(true);
         metadata = MetadataEditor.found(
                 new ClusterIdentity(new UUID(1, 1), "test", "dc1", RANGE_COUNT, 30, 0),
                 new RingChange.Candidate(address, "rack1", 1, 1, protocolVersion));
@@ -56,6 +62,21 @@ final class InMemoryCluster implements ClusterService {
     @Override
     public ClusterMetadata getMetadata() {
         return metadata;
+    }
+
+    @Override
+    public Liveness getLiveness() {
+        return this;
+    }
+
+    @Override
+    public TimeService getTimeService() {
+        return time;
+    }
+
+    @Override
+    public List<Integer> getDownNodeIds() {
+        throw new UnsupportedOperationException();
     }
 
     @Override
@@ -179,31 +200,6 @@ final class InMemoryCluster implements ClusterService {
     @Override
     public void setLocalStatus(NodeStatus status) {
         throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long getClockUncertaintyMicros() {
-        return 0;
-    }
-
-    @Override
-    public boolean isClockTrusted() {
-        return true;
-    }
-
-    @Override
-    public long estimateWallMicros() {
-        return wallMicros;
-    }
-
-    @Override
-    public boolean isWallTimeTrusted(long readingMicros) {
-        return true;
-    }
-
-    @Override
-    public ClusterClock getClock() {
-        throw new UnsupportedOperationException("the CQL layer uses no stamps");
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
@@ -100,19 +101,24 @@ final class InMemoryDataService implements DataService {
     }
 
     @Override
-    public long generateTimestamp() {
+    public long generateTimestamp(RequestTime time) {
+        return generateTimestamp();
+    }
+
+    long generateTimestamp() {
         lastTimestamp = Math.max(lastTimestamp + 1, loop.getClock().getWallMicros());
         return lastTimestamp;
     }
 
     @Override
-    public void confirmClock(RequestCallback<Boolean> callback) {
+    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
     }
 
     @Override
     public void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {

@@ -106,6 +106,7 @@ class OutcomeTest {
 
     @Test
     void sendsOneMutationPerPartitionWithOneTimestamp() {
+        long timestamp = node.data.generateTimestamp() - 77;
         Prepared insert = client.prepare("INSERT INTO t (k, c, v) VALUES (1, ?, 0)");
 
         client.call(new Batch(
@@ -114,12 +115,13 @@ class OutcomeTest {
                 List.of(List.of(TestClient.encodeInt(3)), List.of(), List.of(TestClient.encodeInt(1))),
                 TestClient.QUORUM,
                 ProtocolConstants.ConsistencyLevel.SERIAL,
-                77,
+                timestamp,
                 null,
                 Integer.MIN_VALUE));
 
         assertThat(node.data.getMutations()).hasSize(1);
-        assertThat(client.select("SELECT c, writetime(v) FROM t")).containsExactly("1 77", "2 77", "3 77");
+        assertThat(client.select("SELECT c, writetime(v) FROM t"))
+                .containsExactly("1 " + timestamp, "2 " + timestamp, "3 " + timestamp);
     }
 
     @Test

@@ -22,8 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PagingTest {
-    private final TestNode node =
-            new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 10_000, 1 << 20, false, false));
+    private final TestNode node = new TestNode(TestNode.createSettings(1 << 20, 1 << 10, 100, 10_000, 1 << 20));
     private final TestClient client = node.connect();
 
     @BeforeEach

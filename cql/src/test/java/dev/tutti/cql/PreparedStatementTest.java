@@ -165,7 +165,7 @@ class PreparedStatementTest {
 
     @Test
     void evictsStatementsBeyondTheCacheSize() {
-        var settings = new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 20, 20_000, false, false);
+        var settings = TestNode.createSettings(1 << 20, 1 << 10, 100, 1 << 20, 20_000);
         TestClient limited = node.connect(node.createService(settings), "java");
 
         List<Prepared> statements = IntStream.range(0, 100)

@@ -8,6 +8,7 @@ import com.datastax.oss.protocol.internal.request.Query;
 import com.datastax.oss.protocol.internal.request.Startup;
 import com.datastax.oss.protocol.internal.request.query.QueryOptions;
 import com.sun.management.ThreadMXBean;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
@@ -114,18 +115,19 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
-    public long generateTimestamp() {
+    public long generateTimestamp(RequestTime time) {
         return 1;
     }
 
     @Override
-    public void confirmClock(RequestCallback<Boolean> callback) {
+    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
     }
 
     @Override
     public void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {

@@ -29,12 +29,14 @@ class RestoringTableTest {
         client.run(
                 "ALTER TABLE likes WITH comment = 'abandoned restore'",
                 "ALTER TABLE likes WITH comment = 'mine'",
-                "INSERT INTO likes (k, v, w) VALUES (1, 1, 1) USING TIMESTAMP 200",
+                "INSERT INTO likes (k, v) VALUES (1, 1) USING TIMESTAMP 200",
                 "CREATE TABLE copy (k int PRIMARY KEY) WITH comment = 'mine" + SUFFIX + "'",
                 "INSERT INTO copy (k) VALUES (1) USING TIMESTAMP 100");
 
         assertThat(client.getError("INSERT INTO likes (k) VALUES (1) USING TIMESTAMP 100"))
                 .contains("refuses timestamps up to 100");
+        assertThat(client.getError("INSERT INTO likes (k, v, w) VALUES (1, 2, 2) USING TIMESTAMP 200"))
+                .contains("an earlier column w was dropped");
         assertThat(client.select("SELECT v FROM likes")).containsExactly("1");
         assertThat(client.select("SELECT w FROM likes")).containsExactly("null");
     }

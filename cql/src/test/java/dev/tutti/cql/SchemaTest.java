@@ -146,18 +146,24 @@ class SchemaTest {
     }
 
     @Test
-    void hidesWritesTimestampedBeforeTheDropOfAColumnThatWasAddedAgain() {
+    void refusesWritesTimestampedBeforeTheDropOfAColumnThatWasAddedAgain() {
         client.run("CREATE TABLE t (k int, c int, s int STATIC, v int, e set<int>, w int, PRIMARY KEY (k, c))");
         node.cluster.setWallMicros(1_000);
         client.run("ALTER TABLE t DROP (s, v, e)", "TRUNCATE t", "ALTER TABLE t ADD (s int STATIC, v int, e set<int>)");
 
+        assertThat(List.of(
+                        "INSERT INTO t (k, c, s, v, e, w) VALUES (1, 1, 1, 1, {1}, 1) USING TIMESTAMP 1000",
+                        "BEGIN BATCH USING TIMESTAMP 999 UPDATE t SET v = 2, e += {2} WHERE k = 1 AND c = 2 APPLY BATCH",
+                        "UPDATE t USING TIMESTAMP 1 SET s = 1 WHERE k = 1",
+                        "DELETE v FROM t USING TIMESTAMP 1000 WHERE k = 1 AND c = 1"))
+                .allSatisfy(text ->
+                        assertThat(client.getError(text)).startsWith("INVALID").contains("was dropped"));
         client.run(
-                "INSERT INTO t (k, c, s, v, e, w) VALUES (1, 1, 1, 1, {1}, 1) USING TIMESTAMP 1000",
-                "BEGIN BATCH USING TIMESTAMP 999 UPDATE t SET v = 2, e += {2} WHERE k = 1 AND c = 2 APPLY BATCH",
+                "UPDATE t USING TIMESTAMP 1000 SET w = 4 WHERE k = 1 AND c = 4",
                 "UPDATE t USING TIMESTAMP 1001 SET v = 3, e = {3} WHERE k = 1 AND c = 3");
 
         assertThat(client.select("SELECT c, s, v, e, w FROM t"))
-                .containsExactly("1 null null null 1", "3 null 3 {3} null");
+                .containsExactly("3 null 3 {3} null", "4 null null null 4");
     }
 
     @Test

@@ -294,7 +294,7 @@ class StatementCostTest {
 
     @Test
     void answersOtherRequestBetweenExpensiveRows() {
-        var smallNode = new TestNode(new CqlSettings(9042, 1 << 20, 1 << 10, 100, 1 << 20, 1 << 20, false, false));
+        var smallNode = new TestNode(TestNode.createSettings(1 << 20, 1 << 10, 100, 1 << 20, 1 << 20));
         TestClient reader = smallNode.connect();
         reader.run("CREATE TABLE p (k text, c int, v int, PRIMARY KEY (k, c))");
         String key = "'" + "k".repeat(60_000) + "'";
@@ -310,7 +310,7 @@ class StatementCostTest {
 
     @Test
     void preparesBatchWhosePlanOutweighsTheCache() {
-        var smallNode = new TestNode(new CqlSettings(9042, 16 << 20, 1 << 10, 100, 1 << 20, 8 << 20, false, false));
+        var smallNode = new TestNode(TestNode.createSettings(16 << 20, 1 << 10, 100, 1 << 20, 8 << 20));
         TestClient writer = smallNode.connect();
         writer.run("CREATE TABLE t (k int, c int, v int, PRIMARY KEY (k, c))");
         Prepared count = writer.prepare("SELECT count(*) FROM t");

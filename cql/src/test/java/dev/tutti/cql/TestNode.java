@@ -51,13 +51,35 @@ final class TestNode implements Authenticator {
     }
 
     TestNode(CqlSettings settings, long memoryBudgetBytes, int protocolVersion) {
-        cluster = new InMemoryCluster("10.0.0.1", protocolVersion);
         SimulatedProcess process = simulation.addMachine("10.0.0.1").startProcess();
         process.setMemoryBudgetBytes(memoryBudgetBytes);
         loop = process.getLoop(0);
+        cluster = new InMemoryCluster("10.0.0.1", protocolVersion, loop.getClock());
         data = new InMemoryDataService(loop, cluster);
         service = createService(settings);
         applyChange(new SchemaChange.CreateKeyspace("ks", new Replication(Replication.Strategy.NETWORK_TOPOLOGY, 3)));
+    }
+
+    /** Returns the default settings with other limits on sizes and counts. */
+    static CqlSettings createSettings(
+            int maxRequestBytes,
+            int maxUnauthenticatedBytes,
+            int maxInFlightCount,
+            int maxPageBytes,
+            long statementCacheBytes) {
+        CqlSettings defaults = CqlSettings.DEFAULTS;
+        return new CqlSettings(
+                defaults.clientPort(),
+                maxRequestBytes,
+                maxUnauthenticatedBytes,
+                maxInFlightCount,
+                maxPageBytes,
+                statementCacheBytes,
+                defaults.maxTimestampLead(),
+                defaults.maxTimestampLag(),
+                defaults.statementOrderTolerance(),
+                false,
+                false);
     }
 
     /** Returns another front end on the same data, as after a restart. */

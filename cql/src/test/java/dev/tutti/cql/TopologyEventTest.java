@@ -497,7 +497,8 @@ class TopologyEventTest {
             node.simulation.runFor(Duration.ofSeconds(5));
             assertThat(receiveEvents(control))
                     .containsExactlyElementsOf(node.cluster.getMetadata().getNodes().stream()
-                            .filter(member -> node.cluster.getNodeStatus(member.id()) == NodeStatus.SERVING)
+                            .filter(member ->
+                                    node.cluster.getLiveness().getNodeStatus(member.id()) == NodeStatus.SERVING)
                             .map(member -> "UP /" + member.address() + ":9042")
                             .toList());
         }

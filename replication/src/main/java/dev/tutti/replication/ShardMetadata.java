@@ -1,6 +1,6 @@
 package dev.tutti.replication;
 
-import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.MetadataView;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.EventLoop;
@@ -16,12 +16,12 @@ import java.util.function.Supplier;
  */
 public final class ShardMetadata implements Supplier<ClusterMetadata> {
     private final EventLoop loop;
-    private final ClusterService cluster;
+    private final MetadataView cluster;
     private final List<Runnable> listeners = new ArrayList<>();
     private ClusterMetadata current;
     private long rolesEpoch;
 
-    public ShardMetadata(EventLoop loop, ClusterService cluster) {
+    public ShardMetadata(EventLoop loop, MetadataView cluster) {
         this.loop = loop;
         this.cluster = cluster;
         cluster.addMetadataListener(_ -> loop.execute(this::refresh));

@@ -348,7 +348,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         // A node with an unchecked clock refuses requests. If no peer is up to check it, clients get that refusal.
         var _ = stopSignal.waitUntil(
                 CLOCK_CHECK_TIMEOUT,
-                () -> cluster.isClockTrusted() && cluster.getClock().isSet());
+                () -> cluster.getTimeService().isClockTrusted()
+                        && cluster.getTimeService().getClusterClock().isSet());
         waitForForeignProbe(cluster, memberStartNanos);
         ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
         // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
@@ -382,7 +383,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         // After a stop of all nodes, clients have no other node to use meanwhile.
         boolean endsOutage = cluster.getStartKind() == StartKind.RESTARTED
                 && cluster.getMetadata().getNodes().stream()
-                        .noneMatch(node -> cluster.getNodeStatus(node.id()) == NodeStatus.SERVING);
+                        .noneMatch(node -> cluster.getLiveness().getNodeStatus(node.id()) == NodeStatus.SERVING);
         // Under load, catching up comes first, because the warm-up would take the CPU time of its low-priority threads.
         if (demand.needsCompiledCode()
                 ? stopSignal.awaitCompletion(readability)

@@ -80,7 +80,8 @@ public final class ScaleRun implements Runnable {
     private static void detectFailure(SimulatedCluster cluster, SimulatedNode deadNode) {
         int nodeId = deadNode.getNodeId();
         deadNode.getMachine().losePower();
-        waitForAllNodes(cluster, node -> !node.getDataNode().getCluster().isAlive(nodeId));
+        waitForAllNodes(
+                cluster, node -> !node.getDataNode().getCluster().getLiveness().isAlive(nodeId));
     }
 
     private static void restartAndConverge(SimulatedCluster cluster, String description, List<SimulatedNode> nodes) {

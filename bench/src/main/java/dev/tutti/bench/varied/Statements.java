@@ -28,11 +28,13 @@ final class Statements {
         this.session = session;
         this.workload = workload;
         var cql = new TableCql(table.spec);
+        String usingTtl = table.spec.ttlSeconds() == 0 ? "" : " USING TTL " + table.spec.ttlSeconds();
         for (WriteKind kind : WriteKind.values()) {
             if (kind.isApplicable(table.spec)) {
-                writes.put(
-                        kind, prepare(cql.formatWrite(kind, tableName, table.spec.ttlSeconds()), workload.isPrepared));
-                preloadWrites.put(kind, prepare(cql.formatWrite(kind, tableName, 0), true));
+                writes.put(kind, prepare(cql.formatWrite(kind, tableName, usingTtl), workload.isPrepared));
+                preloadWrites.put(
+                        kind,
+                        prepare(cql.formatWrite(kind, tableName, " USING TIMESTAMP " + table.startVersion), true));
             }
         }
         for (ReadKind kind : ReadKind.values()) {
@@ -46,7 +48,7 @@ final class Statements {
         return new Template(SessionPool.prepare(session, text), isPrepared);
     }
 
-    /** @param isPreload whether the write must not expire */
+    /** @param isPreload whether the write must not expire, and is backdated to the table's start version */
     BatchableStatement<?> bindWrite(WriteKind kind, boolean isPreload, List<ByteBuffer> values) {
         return bind((isPreload ? preloadWrites : writes).get(kind), values);
     }

@@ -66,8 +66,8 @@ final class TableCql {
     }
 
     /** @param name the table's qualified name */
-    String formatWrite(WriteKind kind, String name, int ttlSeconds) {
-        String using = ttlSeconds == 0 ? "" : " USING TTL " + ttlSeconds;
+    /** @param using the USING clause of an INSERT or UPDATE with its leading space, or the empty string */
+    String formatWrite(WriteKind kind, String name, String using) {
         String update = "UPDATE " + name + using + " SET ";
         List<String> inserted = listInsertedColumns();
         return switch (kind) {

@@ -209,9 +209,11 @@ final class VariedWrite {
         forEachRegister(this::recordIssue);
         Statement<?> request =
                 entries.size() == 1 ? entries.getFirst() : BatchStatement.newInstance(batchType, entries);
+        // The server takes a default timestamp for the client's clock, so that of a preload must stay the present.
+        Statement<?> timedRequest = version == table.startVersion ? request : request.setQueryTimestamp(timestamp);
         return statements
                 .session
-                .executeAsync(request.setQueryTimestamp(timestamp).setConsistencyLevel(consistency))
+                .executeAsync(timedRequest.setConsistencyLevel(consistency))
                 .whenComplete((_, failure) -> {
                     if (failure == null) {
                         forEachRegister(table.checker::recordAcknowledgement);

@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 public final class CqlRowStore implements RowStore {
     private record Statements(
             PreparedStatement insert,
+            PreparedStatement backdatedInsert,
             PreparedStatement delete,
             PreparedStatement selectPoint,
             PreparedStatement selectFirst,
@@ -66,6 +67,21 @@ public final class CqlRowStore implements RowStore {
         return session.executeAsync(batch.build());
     }
 
+    /** The server refuses an old default timestamp, which it takes for the sign of a slow clock. */
+    @Override
+    public CompletionStage<?> insertBackdated(
+            Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency) {
+        PreparedStatement insert = getStatements(partition).backdatedInsert();
+        int timestampIndex = insert.getVariableDefinitions().size() - 1;
+        var batch = BatchStatement.builder(BatchType.UNLOGGED).setConsistencyLevel(consistency);
+        for (int row = startRow; row < endRow; row++) {
+            batch = batch.addStatement(bindInsert(insert, partition, row, version)
+                    .setLong(timestampIndex, version)
+                    .build());
+        }
+        return session.executeAsync(batch.build());
+    }
+
     @Override
     public CompletionStage<List<StoredRow>> read(Partition partition, Slice slice, ConsistencyLevel consistency) {
         Statements statements = getStatements(partition);
@@ -91,17 +107,13 @@ public final class CqlRowStore implements RowStore {
         String from = " FROM %s WHERE %s = ?".formatted(name, table.partitionColumn);
         String select = "SELECT " + columns + from;
         String andRow = " AND " + table.clusteringColumn;
+        String insert = "INSERT INTO %s (%s, %s) VALUES (?, ?%s)"
+                .formatted(name, table.partitionColumn, columns, ", ?".repeat(table.columns.size()));
         statementsByTable.put(
                 table,
                 new Statements(
-                        SessionPool.prepare(
-                                session,
-                                "INSERT INTO %s (%s, %s) VALUES (?, ?%s)"
-                                        .formatted(
-                                                name,
-                                                table.partitionColumn,
-                                                columns,
-                                                ", ?".repeat(table.columns.size()))),
+                        SessionPool.prepare(session, insert),
+                        SessionPool.prepare(session, insert + " USING TIMESTAMP ?"),
                         SessionPool.prepare(session, "DELETE" + from + andRow + " = ?"),
                         SessionPool.prepare(session, select + andRow + " = ?"),
                         SessionPool.prepare(session, select + " LIMIT " + FIRST_ROWS_LIMIT),
@@ -109,10 +121,14 @@ public final class CqlRowStore implements RowStore {
     }
 
     private BoundStatementBuilder bindWrite(Partition partition, int row, long version) {
-        if (Versions.isDelete(version)) {
-            return bindRow(getStatements(partition).delete(), partition, row);
-        }
-        BoundStatementBuilder insert = bindRow(getStatements(partition).insert(), partition, row);
+        Statements statements = getStatements(partition);
+        return Versions.isDelete(version)
+                ? bindRow(statements.delete(), partition, row)
+                : bindInsert(statements.insert(), partition, row, version);
+    }
+
+    private BoundStatementBuilder bindInsert(PreparedStatement statement, Partition partition, int row, long version) {
+        BoundStatementBuilder insert = bindRow(statement, partition, row);
         long rowHash = RowValues.hashRow(partition.key(), row, version);
         List<BenchTable.Column> columns = partition.table().columns;
         for (int index = 0; index < columns.size(); index++) {

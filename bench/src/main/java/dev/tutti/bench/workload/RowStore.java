@@ -26,8 +26,16 @@ public interface RowStore {
 
     /**
      * Inserts the rows from startRow to endRow (exclusive), or deletes each if {@code version} is a delete, atomically.
+     *
+     * @param version about the present time
      */
     CompletionStage<?> write(Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency);
+
+    /** The same for an insert whose version may be far in the past. */
+    default CompletionStage<?> insertBackdated(
+            Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency) {
+        return write(partition, startRow, endRow, version, consistency);
+    }
 
     /** Returns the rows in the order in which the store sent them. */
     CompletionStage<List<StoredRow>> read(Partition partition, Slice slice, ConsistencyLevel consistency);

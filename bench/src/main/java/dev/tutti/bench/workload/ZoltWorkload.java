@@ -58,7 +58,7 @@ public final class ZoltWorkload implements Workload {
 
     @Override
     public void preload() {
-        forEachRange((store, table, listener, range) -> store.write(
+        forEachRange((store, table, listener, range) -> store.insertBackdated(
                 table.getPartition(listener),
                 range.startRow(),
                 range.endRow(),

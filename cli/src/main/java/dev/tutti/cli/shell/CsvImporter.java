@@ -117,7 +117,7 @@ final class CsvImporter {
 
     private PreparedStatement prepareInsert(List<ColumnMetadata> columns) {
         // The driver caches statements by their text, with the types that the table had at the time.
-        String text = "INSERT INTO %s (%s) VALUES (%s) /* %s */"
+        String text = "INSERT INTO %s (%s) VALUES (%s) USING TIMESTAMP ? /* %s */"
                 .formatted(
                         copy.getQualifiedTableName(),
                         CopyStatement.joinNames(columns),

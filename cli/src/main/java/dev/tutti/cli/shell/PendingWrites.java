@@ -39,11 +39,15 @@ final class PendingWrites {
         this.file = file;
     }
 
+    /** @param statement its last variable, which this method sets, is that of USING TIMESTAMP */
     void sendWrite(long lineNumber, BoundStatement statement) throws WriteException {
         awaitWrites(MAX_IN_FLIGHT_WRITES - 1);
-        // The driver would draw a timestamp per attempt, with which a retry would overwrite a later line.
+        // All attempts write with one timestamp, or a retry would overwrite a later line. The driver draws a default
+        // timestamp per attempt, by which the server checks this machine's clock.
         BoundStatement repeatable = statement
-                .setQueryTimestamp(session.getContext().getTimestampGenerator().next())
+                .setLong(
+                        statement.size() - 1,
+                        session.getContext().getTimestampGenerator().next())
                 // The driver takes 35 s to notice an unresponsive node, and by then the timestamp can be older than the
                 // grace period.
                 .setExecutionProfileName(Sessions.SPECULATIVE_PROFILE)
@@ -68,7 +72,7 @@ final class PendingWrites {
             PendingWrite write = writes.remove();
             try {
                 awaitAcknowledgement(write);
-            } catch (CompletionException | DriverException e) {
+            } catch (DriverException e) {
                 throw new WriteException(describeFailure(write, e), e);
             }
             acknowledgedRowCount++;
@@ -78,11 +82,9 @@ final class PendingWrites {
     private void awaitAcknowledgement(PendingWrite write) {
         try {
             hasAbandonedAttempt |= write.result().join().getExecutionInfo().getSpeculativeExecutionCount() > 0;
-        } catch (CompletionException e) {
+        } catch (CompletionException _) {
             hasAbandonedAttempt = true;
-            if (e.getCause() == null || !Retries.isTransient(e.getCause())) {
-                throw e;
-            }
+            // Even Invalid gets one more attempt: the network may have delayed the first past cql.max_timestamp_lag.
             Retries.executeWithRetries(() -> session.execute(write.statement()));
         }
     }

@@ -74,7 +74,7 @@ public final class Activator {
 
     private long countPrecedingAcceptors() {
         return context.getMetadata().getAcceptorIds().stream()
-                .filter(id -> id < context.localNodeId() && livenessTable.getStatus(id) != NodeStatus.DOWN)
+                .filter(id -> id < context.localNodeId() && livenessTable.getNodeStatus(id) != NodeStatus.DOWN)
                 .count();
     }
 
@@ -85,7 +85,7 @@ public final class Activator {
 
     private List<Integer> findAdmittedIds(NodeStatus status) {
         return context.getMetadata().getNodes().stream()
-                .filter(node -> node.state() == NodeState.ADMITTED && livenessTable.getStatus(node.id()) == status)
+                .filter(node -> node.state() == NodeState.ADMITTED && livenessTable.getNodeStatus(node.id()) == status)
                 .map(NodeInfo::id)
                 .toList();
     }

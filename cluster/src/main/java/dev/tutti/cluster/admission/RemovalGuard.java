@@ -1,7 +1,7 @@
 package dev.tutti.cluster.admission;
 
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.ChangeFailedException;
-import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
@@ -43,13 +43,13 @@ public final class RemovalGuard {
             new RpcMethod<>("cluster.heldRanges", Query.class, Report.class);
 
     private final MemberContext context;
-    private final LivenessView liveness;
+    private final Liveness liveness;
 
     /** Until its shards run, a node has confirmed no range. */
     private Supplier<CompletableFuture<List<HeldRanges>>> heldRangeSource =
             () -> CompletableFuture.completedFuture(List.of());
 
-    public RemovalGuard(MemberContext context, LivenessView liveness, long localDiskId) {
+    public RemovalGuard(MemberContext context, Liveness liveness, long localDiskId) {
         this.context = context;
         this.liveness = liveness;
         context.register(

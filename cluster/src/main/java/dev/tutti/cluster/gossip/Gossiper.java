@@ -8,6 +8,7 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
@@ -40,8 +41,7 @@ public final class Gossiper {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final LivenessTable livenessTable;
-    private final ClockMonitor clockMonitor;
-    private final ClusterClock clusterClock;
+    private final TimeService time;
     private final RumorTable table;
     private final RumorExchange exchange;
     private final Set<Integer> indirectlyProbedIds = new HashSet<>();
@@ -57,18 +57,15 @@ public final class Gossiper {
             EpochFetcher fetcher,
             MetadataLease lease,
             LivenessTable livenessTable,
-            ClockMonitor clockMonitor,
-            ClusterClock clusterClock,
+            TimeService time,
             ForeignClusterListener foreignClusterListener) {
         this.context = context;
         this.fetcher = fetcher;
         this.livenessTable = livenessTable;
-        this.clockMonitor = clockMonitor;
-        this.clusterClock = clusterClock;
+        this.time = time;
         overlay = new Overlay(List.of(), context.localNodeId());
         table = new RumorTable(context.localNodeId(), this::handleRumorChange);
-        exchange =
-                new RumorExchange(context, fetcher, lease, table, clockMonitor, clusterClock, foreignClusterListener);
+        exchange = new RumorExchange(context, fetcher, lease, table, time, foreignClusterListener);
     }
 
     /** Completes once the neighbours that answer promptly have supplied their rumors, clocks and epochs. */
@@ -107,7 +104,7 @@ public final class Gossiper {
     private void handleMetadata(ClusterMetadata metadata) {
         overlay = new Overlay(metadata.getNodes(), context.localNodeId());
         table.removeNodes(metadata::isNodeRemoved);
-        clockMonitor.setOnlyMember(metadata.getNodes().size() == 1);
+        time.setOnlyMember(metadata.getNodes().size() == 1);
         for (int nodeId = 1; nodeId < metadata.getCheckpoint().topology().nextNodeId(); nodeId++) {
             handleRumorChange(nodeId);
         }
@@ -126,12 +123,13 @@ public final class Gossiper {
 
     private void tick() {
         table.tick();
-        clockMonitor.recordTick(context.intervalNanos());
         // The sample of a former neighbour is never renewed, so it would confirm a drifting clock indefinitely.
         List<Integer> neighbourIds = neighbours.getAllIds();
-        clockMonitor.removeSamples(nodeId -> !livenessTable.isAlive(nodeId) || !neighbourIds.contains(nodeId));
-        clusterClock.tick(2 * livenessTable.getDownNodeIds().size()
-                < context.getMetadata().getNodes().size());
+        time.tick(
+                context.intervalNanos(),
+                nodeId -> !livenessTable.isAlive(nodeId) || !neighbourIds.contains(nodeId),
+                2 * livenessTable.getDownNodeIds().size()
+                        < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
         List<Integer> otherIds = neighbours.otherIds();
         // A seed that has lost its disk waits only briefly for a probe before it serves a second cluster.
@@ -181,8 +179,8 @@ public final class Gossiper {
 
     /** The first sample must come from a direct answer, which carries an epoch; see {@link MetadataLease#recordPeerEpoch}. */
     private void recordRelayedClocks(int nodeId, @Nullable ClockReading clocks, long sendNanos) {
-        if (clocks != null && clockMonitor.isMeasured()) {
-            clockMonitor.recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
+        if (clocks != null && time.isClockMeasured()) {
+            time.recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
         }
     }
 

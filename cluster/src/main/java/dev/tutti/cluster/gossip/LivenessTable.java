@@ -1,6 +1,6 @@
 package dev.tutti.cluster.gossip;
 
-import dev.tutti.cluster.ClusterService.StatusListener;
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.NodeStatus;
 import java.util.Arrays;
 import java.util.List;
@@ -10,23 +10,20 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the members' statuses to all threads. Only the control loop updates it. */
-public final class LivenessTable implements LivenessView {
+public final class LivenessTable implements Liveness {
     private final List<StatusListener> listeners = new CopyOnWriteArrayList<>();
     /** Indexed by node id; null for a node that is not a member. */
     private volatile AtomicReferenceArray<@Nullable NodeStatus> statuses = new AtomicReferenceArray<>(0);
 
-    public void addListener(StatusListener listener) {
+    @Override
+    public void addStatusListener(StatusListener listener) {
         listeners.add(listener);
     }
 
-    public NodeStatus getStatus(int nodeId) {
+    @Override
+    public NodeStatus getNodeStatus(int nodeId) {
         NodeStatus status = findStatus(nodeId);
         return status == null ? NodeStatus.DOWN : status;
-    }
-
-    @Override
-    public boolean isAlive(int nodeId) {
-        return getStatus(nodeId) != NodeStatus.DOWN;
     }
 
     @Override

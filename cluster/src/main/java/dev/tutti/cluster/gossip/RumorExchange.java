@@ -8,6 +8,7 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.Collection;
 import java.util.HashMap;
@@ -32,8 +33,7 @@ final class RumorExchange {
     private final EpochFetcher fetcher;
     private final MetadataLease lease;
     private final RumorTable table;
-    private final ClockMonitor clockMonitor;
-    private final ClusterClock clusterClock;
+    private final TimeService time;
     private final Gossiper.ForeignClusterListener foreignClusterListener;
     private final long bootId;
     private final Map<Integer, Link> links = new HashMap<>();
@@ -43,15 +43,13 @@ final class RumorExchange {
             EpochFetcher fetcher,
             MetadataLease lease,
             RumorTable table,
-            ClockMonitor clockMonitor,
-            ClusterClock clusterClock,
+            TimeService time,
             Gossiper.ForeignClusterListener foreignClusterListener) {
         this.context = context;
         this.fetcher = fetcher;
         this.lease = lease;
         this.table = table;
-        this.clockMonitor = clockMonitor;
-        this.clusterClock = clusterClock;
+        this.time = time;
         this.foreignClusterListener = foreignClusterListener;
         bootId = context.loop().getRandom().nextLong();
         context.rpc().register(GossipProtocol.PING, this::handlePing);
@@ -117,7 +115,7 @@ final class RumorExchange {
                 foundingMicros,
                 nodeId,
                 metadata.getEpoch(),
-                clusterClock.getEstimateMicros(),
+                time.getClusterClock().getEstimateMicros(),
                 knownBootId,
                 knownSequence,
                 rumors);
@@ -128,8 +126,8 @@ final class RumorExchange {
                     // A shard that sees the clock confirmed by this peer must also see the peer alive.
                     mergeRumors(ack.rumors());
                     lease.recordPeerEpoch(ack.epoch());
-                    clockMonitor.recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
-                    clusterClock.acceptPeerEstimate(ack.clusterMicros());
+                    time.recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
+                    time.getClusterClock().acceptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());
                     return ack;
                 });
@@ -144,13 +142,13 @@ final class RumorExchange {
             return MemberContext.refuse("the node has nodeId=" + context.localNodeId());
         }
         fetcher.noticeEpoch(ping.epoch(), sender.address());
-        clusterClock.acceptPeerEstimate(ping.clusterMicros());
+        time.getClusterClock().acceptPeerEstimate(ping.clusterMicros());
         mergeRumors(ping.rumors());
         boolean isCursorValid = ping.knownBootId() == bootId || ping.knownSequence() == Long.MAX_VALUE;
         return CompletableFuture.completedFuture(new Ack(
                 Math.max(context.getMetadata().getEpoch(), lease.getRefusedEpoch()),
-                clockMonitor.getAnnouncedMicros(),
-                clusterClock.getEstimateMicros(),
+                time.getAnnouncedMicros(),
+                time.getClusterClock().getEstimateMicros(),
                 bootId,
                 table.getSequence(),
                 table.getChangesAfter(isCursorValid ? ping.knownSequence() : 0)));

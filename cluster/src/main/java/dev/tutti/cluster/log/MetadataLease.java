@@ -120,7 +120,7 @@ public final class MetadataLease {
         return true;
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#getRefusedEpoch}. */
+    /** See {@link dev.tutti.cluster.MetadataView#getRefusedEpoch}. */
     public long getRefusedEpoch() {
         return refusedEpoch;
     }

@@ -1,9 +1,9 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -28,11 +28,11 @@ public final class AcceptorMaintenance {
     private final MemberContext context;
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
-    private final LivenessView liveness;
+    private final Liveness liveness;
     private boolean isCheckScheduled;
 
     public AcceptorMaintenance(
-            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, LivenessView liveness) {
+            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, Liveness liveness) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;

@@ -1,7 +1,7 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.RingChange.ReportBootstrapped;
-import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -29,11 +29,10 @@ public final class BootstrapReportBatcher {
     private final MemberContext context;
     private final Proposer proposer;
     private final EpochFetcher fetcher;
-    private final LivenessView liveness;
+    private final Liveness liveness;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    public BootstrapReportBatcher(
-            MemberContext context, Proposer proposer, EpochFetcher fetcher, LivenessView liveness) {
+    public BootstrapReportBatcher(MemberContext context, Proposer proposer, EpochFetcher fetcher, Liveness liveness) {
         this.context = context;
         this.proposer = proposer;
         this.fetcher = fetcher;

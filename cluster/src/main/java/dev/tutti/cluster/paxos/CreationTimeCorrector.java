@@ -3,6 +3,7 @@ package dev.tutti.cluster.paxos;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
 import java.util.function.IntPredicate;
 
 /**
@@ -16,15 +17,17 @@ public final class CreationTimeCorrector {
     private final MemberContext context;
     private final Proposer proposer;
     private final IntPredicate isAlive;
+    private final TimeService time;
 
-    private CreationTimeCorrector(MemberContext context, Proposer proposer, IntPredicate isAlive) {
+    private CreationTimeCorrector(MemberContext context, Proposer proposer, IntPredicate isAlive, TimeService time) {
         this.context = context;
         this.proposer = proposer;
         this.isAlive = isAlive;
+        this.time = time;
     }
 
-    public static void start(MemberContext context, Proposer proposer, IntPredicate isAlive) {
-        var corrector = new CreationTimeCorrector(context, proposer, isAlive);
+    public static void start(MemberContext context, Proposer proposer, IntPredicate isAlive, TimeService time) {
+        var corrector = new CreationTimeCorrector(context, proposer, isAlive, time);
         context.loop().scheduleRepeatedly(context.toNanos(CHECK_INTERVALS), corrector::checkTables);
     }
 
@@ -38,7 +41,7 @@ public final class CreationTimeCorrector {
         if (isResponsible
                 && metadata.getTables().stream()
                         .anyMatch(table -> table.gracePolicy().isCreatedInFuture(wallMicros))
-                && proposer.isWallTimeTrusted(wallMicros)) {
+                && time.isWallTimeTrusted(wallMicros)) {
             // The next check repeats a proposal that fails.
             var _ = proposer.propose(new SchemaChange.CorrectCreationTimes());
         }

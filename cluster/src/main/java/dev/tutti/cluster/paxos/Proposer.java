@@ -1,20 +1,19 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
-import dev.tutti.cluster.gossip.ClusterClock;
-import dev.tutti.cluster.gossip.LivenessView;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,8 @@ public final class Proposer {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
-    private final LivenessView liveness;
-    private final LongPredicate wallTimeCheck;
-    private final ClusterClock clock;
+    private final Liveness liveness;
+    private final TimeService time;
     private final HeapSurvey heapSurvey;
     private final ProposalQueue queue;
 
@@ -47,15 +45,13 @@ public final class Proposer {
             MemberContext context,
             EpochFetcher fetcher,
             EpochBroadcaster broadcaster,
-            LivenessView liveness,
-            LongPredicate wallTimeCheck,
-            ClusterClock clock) {
-        this.clock = clock;
+            Liveness liveness,
+            TimeService time) {
+        this.time = time;
         this.context = context;
         this.fetcher = fetcher;
         this.broadcaster = broadcaster;
         this.liveness = liveness;
-        this.wallTimeCheck = wallTimeCheck;
         heapSurvey =
                 new HeapSurvey(context, liveness::isAlive, Runtime.getRuntime().maxMemory());
         queue = new ProposalQueue(context, heapSurvey);
@@ -79,11 +75,6 @@ public final class Proposer {
         return result;
     }
 
-    /** Returns whether a schema change would be offered to the acceptors at wallMicros, which has just been read. */
-    boolean isWallTimeTrusted(long wallMicros) {
-        return wallTimeCheck.test(wallMicros);
-    }
-
     /** Has its own timer, because a round can wait for a full disk indefinitely. */
     private void maybeScheduleExpiry() {
         if (expiryTimer == null && !queue.isEmpty()) {
@@ -97,8 +88,7 @@ public final class Proposer {
 
     private String describeObstacle() {
         ClusterMetadata metadata = context.getMetadata();
-        if (hasLiveMajority(metadata)
-                && !isWallTimeTrusted(context.loop().getClock().getWallMicros())) {
+        if (hasLiveMajority(metadata) && !time.isClockTrusted()) {
             return "this node's clock is not confirmed by its peers";
         }
         return "no majority of the metadata acceptors "
@@ -167,7 +157,11 @@ public final class Proposer {
         LogEntry entry = accepted != null
                 ? accepted
                 : queue.offerEntry(
-                        base, liveness.getDownNodeIds(), isWallTimeTrusted(wallMicros), wallMicros, clock.getMicros());
+                        base,
+                        liveness.getDownNodeIds(),
+                        time.isWallTimeTrusted(wallMicros),
+                        wallMicros,
+                        time.getClusterClock().getMicros());
         if (entry == null) {
             return queue.isEmpty() ? CompletableFuture.completedFuture(null) : backOff();
         }

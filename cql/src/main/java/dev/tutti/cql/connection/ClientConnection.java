@@ -203,7 +203,10 @@ final class ClientConnection implements CqlConnection, FrameDecoder.Handler {
         driver = DriverProfile.fromStartupOptions(options);
         if (driver.connectsToDrainingNodes()) {
             service.addAliasedConnection(this);
-        } else if (shard.getCluster().getNodeStatus(shard.getCluster().getLocalNodeId()) == NodeStatus.DRAINING) {
+        } else if (shard.getCluster()
+                        .getLiveness()
+                        .getNodeStatus(shard.getCluster().getLocalNodeId())
+                == NodeStatus.DRAINING) {
             // The port stays open only for the connections of an alias.
             closeChannel();
             return;

@@ -38,7 +38,8 @@ final class EpochApplicationBarrier {
     static void checkMembers(StatementAttempt attempt, MetadataChange change, Runnable continuation) {
         ClusterMetadata planned = attempt.getPlannedMetadata();
         boolean isPending = !ChangeScope.of(change)
-                .findPendingChanges(MetadataEditor.previewChange(planned, change, attempt.readWallMicros()))
+                .findPendingChanges(MetadataEditor.previewChange(
+                        planned, change, attempt.getTime().wallMicros()))
                 .isEmpty();
         boolean isRequested = isAtAll(attempt)
                 && (isPending || !selectAffectedKeyspaces(change, planned).isEmpty());

@@ -53,7 +53,7 @@ public final class EventBroadcaster {
         metadata = cluster.getMetadata();
         settledMetadata = metadata;
         cluster.addMetadataListener(this::handleMetadataChange);
-        cluster.addStatusListener(this::handleStatusChange);
+        cluster.getLiveness().addStatusListener(this::handleStatusChange);
     }
 
     public void subscribe(EventSubscriber subscriber) {
@@ -86,7 +86,7 @@ public final class EventBroadcaster {
     }
 
     private boolean hasStatus(NodeInfo node, NodeStatus status) {
-        return NodeRows.isAdvertised(node) && cluster.getNodeStatus(node.id()) == status;
+        return NodeRows.isAdvertised(node) && cluster.getLiveness().getNodeStatus(node.id()) == status;
     }
 
     /** A draining node is not announced as DOWN, because gocql would abort its requests and other drivers ignore it. */

@@ -52,7 +52,7 @@ final class JavaSubscriber extends EventSubscriber {
     @Override
     void sendSchemaEvent(SchemaEvent event) {
         lastSchemaEvent = event;
-        if (!isClosing && cluster.getNodeStatus(cluster.getLocalNodeId()) != NodeStatus.DRAINING) {
+        if (!isClosing && cluster.getLiveness().getNodeStatus(cluster.getLocalNodeId()) != NodeStatus.DRAINING) {
             sendLastSchemaEvent();
         }
     }

@@ -58,7 +58,7 @@ public final class Session {
         this.responses = responses;
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
-        sendTimeEstimator = new SendTimeEstimator(shard.getCluster()::estimateWallMicros);
+        sendTimeEstimator = new SendTimeEstimator(shard.getCluster().getTimeService()::estimateWallMicros);
     }
 
     SendTimeEstimator getSendTimeEstimator() {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.Clock;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.execution.PlanFence.Verdict;
 import dev.tutti.cql.protocol.CqlException;
@@ -26,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * shard's loop.
  */
 public final class StatementAttempt {
-    private static final long MICROS_PER_SECOND = 1_000_000;
-    private static final long NOT_READ = Long.MIN_VALUE;
-
     private final StatementContext context;
     private final CqlShard shard;
     private final Planner planner;
@@ -37,7 +36,7 @@ public final class StatementAttempt {
     private byte[] @Nullable [] values = QueryOptions.DEFAULT.values();
     private @Nullable EvaluationBudget budget;
     private @Nullable ResultMemory resultMemory;
-    private long nowSeconds = NOT_READ;
+    private @Nullable RequestTime time;
     private boolean hasTimeFunction;
     private boolean requiresResultMetadata;
     private boolean mayBeApplied;
@@ -185,47 +184,54 @@ public final class StatementAttempt {
         return mayBeApplied;
     }
 
-    /** Returns the time that decides expiry, which is constant for the attempt. */
-    public long getNowSeconds() {
-        if (nowSeconds == NOT_READ) {
-            nowSeconds = readWallMicros() / MICROS_PER_SECOND;
-        }
-        return nowSeconds;
-    }
-
-    /** Reads the wall clock; see {@link #requireTrustedTime}. */
-    public long readWallMicros() {
-        return requireTrustedTime(shard.getLoop().getClock().getWallMicros());
-    }
-
     /**
-     * Returns wallMicros, which has just been read, or refuses a read or write if the peers do not confirm it. The check at
-     * sending does not suffice, since the clock may be corrected before it.
+     * Returns the attempt's only reading of the clock. If the clock is not trusted, a read or write is refused; other
+     * statements, such as a driver's queries of the system tables, get the local time.
      */
-    public long requireTrustedTime(long wallMicros) {
-        if (context.getKind() != RequestKind.OTHER && !shard.getCluster().isWallTimeTrusted(wallMicros)) {
+    public RequestTime getTime() {
+        if (time == null) {
+            time = context.getKind() == RequestKind.OTHER
+                    ? readLocalTime()
+                    : shard.getCluster().getTimeService().readRequestTime();
+        }
+        if (time == null) {
             throw Failures.toReadError(this, RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
         }
-        return wallMicros;
+        return time;
     }
 
-    /** Refuses a read or write if the clock may have drifted too far for action, which the error message names. */
-    public void requireConfirmedClock(String action) {
-        if (context.getKind() != RequestKind.OTHER && shard.getCluster().getClockUncertaintyMicros() > 0) {
+    private RequestTime readLocalTime() {
+        Clock clock = shard.getLoop().getClock();
+        return new RequestTime(clock.getWallMicros(), clock.getMonotonicNanos(), 0);
+    }
+
+    /** Returns the time that decides expiry. */
+    public long getNowSeconds() {
+        return getTime().getSeconds();
+    }
+
+    /** Returns {@link #getTime}, or refuses the statement if that is too uncertain for action, which the error names. */
+    public RequestTime requireCertainTime(String action) {
+        if (getTime().isUncertain()) {
             throw new CqlException(
                     ErrorCode.IS_BOOTSTRAPPING,
                     "no peer has confirmed this node's clock recently, so it cannot " + action);
         }
+        return getTime();
     }
 
-    /**
-     * Call it before evaluating a time function. Only a peer can reveal that this machine was paused with its clocks, so a
-     * read starts over after asking one, and a write passes {@link #hasTimeFunction} to its coordinator.
-     */
+    /** Only a peer can reveal that this machine was paused with its clocks, so the statement starts over after asking one. */
+    public void retryUnlessClockIsConfirmed() {
+        if (!context.hasPassedClockCheck()) {
+            retry(new RetryReason.UnconfirmedClock(getTime()));
+        }
+    }
+
+    /** Call it before evaluating a time function. A write passes {@link #hasTimeFunction} to its coordinator. */
     public void recordTimeFunction() {
         hasTimeFunction = true;
-        if (context.getKind() == RequestKind.READ && !context.hasPassedClockCheck()) {
-            retry(RetryReason.UNCONFIRMED_CLOCK);
+        if (context.getKind() == RequestKind.READ) {
+            retryUnlessClockIsConfirmed();
         }
     }
 

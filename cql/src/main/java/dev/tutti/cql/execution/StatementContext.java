@@ -105,7 +105,7 @@ public final class StatementContext {
         return session;
     }
 
-    long getArrivalNanos() {
+    public long getArrivalNanos() {
         return arrivalNanos;
     }
 
@@ -186,7 +186,8 @@ public final class StatementContext {
         if (firstTableUuid == null) {
             long delayNanos = shard.getLoop().getClock().getMonotonicNanos() - latestSendNanos;
             if (delayNanos > MAX_WRITE_DELAY_NANOS) {
-                delayedSendMicros = shard.getCluster().estimateWallMicros() - TimeUnit.NANOSECONDS.toMicros(delayNanos);
+                delayedSendMicros = shard.getCluster().getTimeService().estimateWallMicros()
+                        - TimeUnit.NANOSECONDS.toMicros(delayNanos);
             }
         }
         TableMetadata metadata = table.getMetadata();

@@ -1,6 +1,7 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.cluster.metadata.ChangeIntent;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.RequestCallback;
@@ -44,7 +45,7 @@ public final class StatementRunner {
             case RetryReason.OutdatedPlan _ -> countOutdatedPlan(next.getContext());
             // The next attempt waits for a larger reservation before it reads.
             case RetryReason.MemoryShortage _ -> NO_WAIT;
-            case RetryReason.UnconfirmedClock _ -> confirmClock(next);
+            case RetryReason.UnconfirmedClock(RequestTime time) -> confirmClock(next, time);
             case RetryReason.IntentConflict(List<ChangeIntent> intents) -> waitUntilIntentsEnd(next, intents);
         };
         next.continueAfter(
@@ -60,9 +61,9 @@ public final class StatementRunner {
                         "The schema changed " + MAX_OUTDATED_PLAN_COUNT + " times during the statement"));
     }
 
-    private static CompletableFuture<Void> confirmClock(StatementAttempt next) {
+    private static CompletableFuture<Void> confirmClock(StatementAttempt next, RequestTime time) {
         var confirmation = new CompletableFuture<Void>();
-        next.getShard().getDataService().confirmClock(new RequestCallback<>() {
+        next.getShard().getDataService().confirmClock(time, new RequestCallback<>() {
             @Override
             public void onSuccess(Boolean isConfirmed) {
                 next.getContext().recordPassedClockCheck();

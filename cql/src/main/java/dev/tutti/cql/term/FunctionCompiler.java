@@ -143,9 +143,9 @@ final class FunctionCompiler {
     }
 
     private static long readConfirmedMicros(StatementAttempt attempt) {
-        attempt.requireConfirmedClock("tell the current time");
+        long wallMicros = attempt.requireCertainTime("tell the current time").wallMicros();
         attempt.recordTimeFunction();
-        return attempt.readWallMicros();
+        return wallMicros;
     }
 
     private static byte[] encodeInstant(long millis, NativeType type) {
@@ -219,8 +219,8 @@ final class FunctionCompiler {
         if (cell.kind() != AtomKind.EXPIRING) {
             return null;
         }
-        attempt.requireConfirmedClock("compute a remaining TTL");
-        return Values.ofInt((int) (cell.expirySeconds() - attempt.getNowSeconds()));
+        long nowSeconds = attempt.requireCertainTime("compute a remaining TTL").getSeconds();
+        return Values.ofInt((int) (cell.expirySeconds() - nowSeconds));
     }
 
     /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */

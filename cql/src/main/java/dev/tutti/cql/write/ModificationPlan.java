@@ -131,21 +131,24 @@ public final class ModificationPlan implements Plan {
      * @param batchTimestamp that of the batch's USING clause, or {@link QueryOptions#NO_TIMESTAMP}
      */
     void addMutations(StatementAttempt attempt, long batchTimestamp, WriteExecution write) {
+        // The access records the request's timestamp, which must not be a wrong one.
+        WriteClockPolicy.checkClientClock(attempt, table.getMetadata().options().isInImportMode());
         if (!attempt.tryBeginAccess(access)) {
             return;
         }
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
-        long timestamp = attributes.evaluateTimestamp(attempt, batchTimestamp);
-        if (timestamp == QueryOptions.NO_TIMESTAMP) {
-            timestamp = write.useDefaultTimestamp();
-        }
+        long explicitTimestamp = attributes.evaluateTimestamp(attempt, batchTimestamp);
+        int ttlSeconds = attributes.evaluateTtlSeconds(
+                attempt, table.getMetadata().options().defaultTtlSeconds());
+        WriteClockPolicy.checkStatementTimes(attempt, explicitTimestamp, ttlSeconds > 0);
+        long timestamp =
+                explicitTimestamp == QueryOptions.NO_TIMESTAMP ? write.getDefaultTimestamp() : explicitTimestamp;
         checkRestoreFloor(timestamp);
         write.warnIfBackdated(table, timestamp);
         var cells = new CellOperation.CellWriter(
                 attempt.getShard().getRowWriter(),
                 timestamp,
-                attributes.evaluateExpirySeconds(
-                        attempt, table.getMetadata().options().defaultTtlSeconds()));
+                ttlSeconds == 0 ? Atoms.NO_EXPIRY : attempt.getNowSeconds() + ttlSeconds);
         if (keys.isEmpty()) {
             return;
         }
@@ -188,11 +191,10 @@ public final class ModificationPlan implements Plan {
         }
 
         void addRow(byte[] rowKey, CellOperation[][] groups, RowEffect effect, byte[][] clusteringValues) {
-            boolean isDefaultTimestamp = cells.timestamp() == write.getDefaultTimestamp();
             for (CellOperation[] group : groups) {
                 for (int index = 0; index < keys.size(); index++) {
-                    byte[] row = dropFilter.filterRow(
-                            encodeRow(rowKey, group, effect), cells.timestamp(), isDefaultTimestamp, attempt);
+                    byte[] row = encodeRow(rowKey, group, effect);
+                    dropFilter.checkRow(row, cells.timestamp(), attempt.getTime());
                     write.add(keys.get(index), exactClustering.addCells(row, clusteringValues, attempt));
                 }
             }

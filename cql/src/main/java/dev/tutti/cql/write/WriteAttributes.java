@@ -6,7 +6,6 @@ import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.UsingContext;
 import dev.tutti.cql.parser.CqlParser.UsingOptionContext;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;
@@ -45,8 +44,8 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         return Bytes.getLong(value, 0);
     }
 
-    /** Returns the expiry of written cells, or {@link Atoms#NO_EXPIRY}. */
-    long evaluateExpirySeconds(StatementAttempt attempt, int defaultTtlSeconds) {
+    /** Returns the TTL of written cells, or 0 if they do not expire. */
+    int evaluateTtlSeconds(StatementAttempt attempt, int defaultTtlSeconds) {
         int ttlSeconds = defaultTtlSeconds;
         if (ttl != null) {
             byte[] value = ttl.evaluate(attempt);
@@ -60,17 +59,6 @@ record WriteAttributes(@Nullable Term timestamp, @Nullable Term ttl) {
         if (ttlSeconds > Table.MAX_TTL_SECONDS) {
             throw CqlException.limitExceeded("TTL", ttlSeconds, Table.MAX_TTL_SECONDS);
         }
-        if (ttlSeconds == 0) {
-            return Atoms.NO_EXPIRY;
-        }
-        attempt.requireConfirmedClock("assign the expiry time of a TTL");
-        return attempt.getNowSeconds() + ttlSeconds;
-    }
-
-    static long checkDefaultTimestamp(StatementAttempt attempt, long defaultTimestamp) {
-        if (attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
-            attempt.requireConfirmedClock("assign a timestamp to a write that has none");
-        }
-        return defaultTimestamp;
+        return ttlSeconds;
     }
 }

@@ -38,7 +38,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private final boolean isLoggedBatch;
     private final ConsistencyLevel consistency;
     private final List<Mutation> mutations = new ArrayList<>(1);
-    private final long defaultTimestamp;
+    private long defaultTimestamp;
     private int rowCount;
     private long byteCount;
     private int sentCount;
@@ -53,21 +53,16 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         this.attempt = attempt;
         this.isLoggedBatch = isLoggedBatch;
         consistency = attempt.getConsistency();
-        long timestamp = attempt.getOptions().timestampMicros();
-        defaultTimestamp = timestamp == QueryOptions.NO_TIMESTAMP
-                ? attempt.requireTrustedTime(attempt.getShard().getDataService().generateTimestamp())
-                : timestamp;
+        defaultTimestamp = attempt.getOptions().timestampMicros();
     }
 
-    /** Returns the timestamp for statements without USING TIMESTAMP. */
+    /** Returns the timestamp of the statements without USING TIMESTAMP: the client's, or else one from the node's clock. */
     long getDefaultTimestamp() {
+        if (defaultTimestamp == QueryOptions.NO_TIMESTAMP) {
+            defaultTimestamp = attempt.getShard().getDataService().generateTimestamp(attempt.getTime());
+            hasGeneratedTimestamp = true;
+        }
         return defaultTimestamp;
-    }
-
-    /** Returns {@link #getDefaultTimestamp} for a statement that writes with it. */
-    long useDefaultTimestamp() {
-        hasGeneratedTimestamp = attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP;
-        return WriteAttributes.checkDefaultTimestamp(attempt, defaultTimestamp);
     }
 
     /** Warns, once per request, of a timestamp that table accepts only while it is younger than its grace period. */
@@ -142,7 +137,7 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
                 && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
             attempt.getShard()
                     .getDataService()
-                    .write(mutations.get(sentCount++), getClockDependency(), consistency, this);
+                    .write(mutations.get(sentCount++), attempt.getTime(), getClockDependency(), consistency, this);
         }
         isSending = false;
         if (answeredCount == sentCount) {

@@ -49,7 +49,7 @@ public final class Replica {
         if (table == null) {
             return;
         }
-        if (!shard.cluster().getClock().tryReach(times.maxHlcTime())) {
+        if (!shard.cluster().getTimeService().getClusterClock().tryReach(times.maxHlcTime())) {
             responder.respond(ReplicaStatus.CLOCK_AHEAD, 0);
         } else if (times.minHlcTime() <= convergence.getClosedTimestamp()) {
             responder.respond(ReplicaStatus.TIMESTAMP_CLOSED, convergence.getClosedTimestamp());

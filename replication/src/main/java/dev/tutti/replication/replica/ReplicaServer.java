@@ -173,7 +173,7 @@ public final class ReplicaServer {
                     .writeByte(status.ordinal())
                     .writeVarLong(detail);
             result.writeTo(message);
-            message.writeLong(shard.cluster().getClock().getReportedWallMicros());
+            message.writeLong(shard.cluster().getTimeService().getClusterClock().getReportedWallMicros());
             boolean isSent = shard.transport().send(coordinator, type, message);
             message.clear();
             return isSent;

@@ -94,20 +94,14 @@ abstract class Attempt extends QuorumTracker implements ReplicaResponder {
         }
         // No other replica has to answer, so none would reveal that the request's time is wrong.
         RequestFailure unconfirmedFailure = request.describeUnconfirmedClock();
-        if (!coordinator.shard.cluster().isClockTrusted()) {
-            failForUntrustedClock();
-        } else if (unconfirmedFailure != null || coordinator.pauseGuard.canCheckClock()) {
-            coordinator.pauseGuard.checkClockUnlessIsolated(request.wallOriginMicros, verdict -> {
-                if (verdict == PauseGuard.Verdict.BEHIND) {
-                    failForUntrustedClock();
-                } else if (verdict == PauseGuard.Verdict.UNANSWERED && unconfirmedFailure != null && isActive) {
-                    request.fail(unconfirmedFailure);
-                }
-                receive(route.localSlot, status, detail, result);
-            });
-            return;
-        }
-        receive(route.localSlot, status, detail, result);
+        coordinator.pauseGuard.checkLocalAnswer(request.wallOriginMicros, unconfirmedFailure != null, verdict -> {
+            if (verdict == PauseGuard.Verdict.BEHIND) {
+                failForUntrustedClock();
+            } else if (verdict == PauseGuard.Verdict.UNANSWERED && unconfirmedFailure != null && isActive) {
+                request.fail(unconfirmedFailure);
+            }
+            receive(route.localSlot, status, detail, result);
+        });
     }
 
     final void failForUntrustedClock() {

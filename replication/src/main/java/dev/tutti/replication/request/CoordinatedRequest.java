@@ -126,9 +126,6 @@ abstract class CoordinatedRequest<T> {
     }
 
     private @Nullable RequestFailure tryAttempt(long nowNanos) {
-        if (!coordinator.shard.cluster().isClockTrusted()) {
-            return UNTRUSTED_CLOCK;
-        }
         TableMetadata table = coordinator.shard.metadata().refresh().getTable(key.tableId());
         if (table == null) {
             return new RequestFailure.Invalid("the table was dropped or truncated during the request");

@@ -1,6 +1,7 @@
 package dev.tutti.replication.request;
 
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
@@ -80,7 +81,7 @@ public final class Coordinator {
         rangeScans = new AdmissionQueue<>(
                 shard.loop(), Math.ceilDiv(maxStartedBytes, BYTES_PER_RANGE_SCAN), settings.timeout());
         hybridLogicalClock =
-                new HybridLogicalClock(shard.loop().getClock(), shard.cluster().getClock(), maxClockOffsetMicros);
+                new HybridLogicalClock(shard.cluster().getTimeService().getClusterClock(), maxClockOffsetMicros);
         pauseGuard = new PauseGuard(shard, timeoutNanos, maxClockOffsetMicros);
         hedgePolicy = new HedgePolicy(settings.minHedgeDelay().toNanos());
         attempts = new AttemptTable(shard.loop(), timeoutNanos, hedgePolicy::getDelayNanos);
@@ -91,11 +92,12 @@ public final class Coordinator {
 
     void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
         counters.writeCount++;
-        long wallOriginMicros = pauseGuard.readWallOriginMicros();
+        long wallOriginMicros = pauseGuard.toWallOriginMicros(time);
         long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
         if (mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
             // Their count bounds small writes, so that large ones cannot displace them.

@@ -1,35 +1,34 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 
 /** Coordinates requests for any partition of the cluster. Each shard loop has its own instance, confined to it. */
 public interface DataService {
-    /** Returns a timestamp for a write whose client gave none: the wall clock, strictly increasing on this loop. */
-    long generateTimestamp();
+    /** Returns a timestamp for a write whose client gave none: the wall time, made strictly increasing on this loop. */
+    long generateTimestamp(RequestTime time);
 
     /**
-     * Succeeds with true once a peer has confirmed that the wall clock was not behind at this call, as it is after a pause of
+     * Succeeds with true once a peer has confirmed that time is not behind, as it is after a pause of
      * the machine with its clocks. The only node of a cluster succeeds at once.
      */
-    void confirmClock(RequestCallback<Boolean> callback);
+    void confirmClock(RequestTime time, RequestCallback<Boolean> callback);
 
     /**
-     * HLC times and replicates a mutation, whose rows it takes ownership of and modifies. Timestamps too far in the
-     * future or past fail with {@link RequestFailure.Invalid}.
+     * HLC times and replicates a mutation, whose rows it takes ownership of and modifies. A timestamp that the
+     * table's grace period refuses fails with {@link RequestFailure.Invalid}. No other is refused, so that a restore can
+     * write what a snapshot holds.
+     *
+     * @param time the reading that peers may refute, and from which the mutation has taken what clockDependency says
      */
     void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback);
-
-    /** The same for a mutation with {@link ClockDependency#NONE}. */
-    default void write(
-            Mutation mutation, ConsistencyLevel consistency, RequestCallback<WriteAcknowledgement> callback) {
-        write(mutation, ClockDependency.NONE, consistency, callback);
-    }
 
     /**
      * Returns the merge of the replicas' answers, once it is durable on as many replicas as consistency requires. The

@@ -1,7 +1,7 @@
 package dev.tutti.replication.request;
 
-import dev.tutti.cluster.gossip.ClusterClock;
-import dev.tutti.core.runtime.Clock;
+import dev.tutti.cluster.time.ClusterClock;
+import dev.tutti.cluster.time.RequestTime;
 
 /**
  * A coordinator's hybrid clock. HLC times follow the cluster clock, raised past replicas' closed timestamps, and
@@ -9,14 +9,12 @@ import dev.tutti.core.runtime.Clock;
  * the allowed offset. Confined to the shard's event loop.
  */
 final class HybridLogicalClock {
-    private final Clock clock;
     private final ClusterClock clusterClock;
     private final long maxOffsetMicros;
     private long lastHlcTime = Long.MIN_VALUE;
     private long lastTimestamp = Long.MIN_VALUE;
 
-    HybridLogicalClock(Clock clock, ClusterClock clusterClock, long maxOffsetMicros) {
-        this.clock = clock;
+    HybridLogicalClock(ClusterClock clusterClock, long maxOffsetMicros) {
         this.clusterClock = clusterClock;
         this.maxOffsetMicros = maxOffsetMicros;
     }
@@ -26,8 +24,8 @@ final class HybridLogicalClock {
         return lastHlcTime;
     }
 
-    long generateTimestamp() {
-        lastTimestamp = computeNext(lastTimestamp, clock.getWallMicros());
+    long generateTimestamp(RequestTime time) {
+        lastTimestamp = computeNext(lastTimestamp, time.wallMicros());
         return lastTimestamp;
     }
 

@@ -4,6 +4,7 @@ import dev.tutti.cluster.gossip.Overlay;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
@@ -33,7 +34,7 @@ final class PauseGuard {
     /** The answer to an exchange before minExchangeIndex may be from before a pause. */
     private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long wallOriginMicros) {}
 
-    /** Returns {@link dev.tutti.cluster.gossip.ClusterClock#getReportedWallMicros}. */
+    /** Returns {@link dev.tutti.cluster.time.ClusterClock#getReportedWallMicros}. */
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
             new RpcMethod<>("replica.clock", Boolean.class, Long.class);
 
@@ -74,8 +75,10 @@ final class PauseGuard {
         shard.rpc()
                 .register(
                         READ_CLOCK,
-                        (_, _) -> CompletableFuture.completedFuture(
-                                shard.cluster().getClock().getReportedWallMicros()));
+                        (_, _) -> CompletableFuture.completedFuture(shard.cluster()
+                                .getTimeService()
+                                .getClusterClock()
+                                .getReportedWallMicros()));
     }
 
     /**
@@ -86,6 +89,11 @@ final class PauseGuard {
         // In this order, a stall between the two readings cannot make the clock look behind.
         long monotonicMicros = getMonotonicMicros();
         return shard.getWallMicros() - monotonicMicros;
+    }
+
+    /** The same for a request that has read its time already. */
+    long toWallOriginMicros(RequestTime time) {
+        return time.toWallMicros(creationNanos);
     }
 
     private long getMonotonicMicros() {
@@ -103,11 +111,6 @@ final class PauseGuard {
                 .anyMatch(node -> node.id() != shard.cluster().getLocalNodeId() && node.state() != NodeState.ADMITTED);
     }
 
-    /** Returns whether an answer is likely. The result may be from before a pause. */
-    boolean canCheckClock() {
-        return !isCutOff && selectLivePeer() != null;
-    }
-
     /** Calls waiter once a peer has answered a request that was sent after this call, or after half of the timeout. */
     void checkClock(long wallOriginMicros, Waiter waiter) {
         checks.add(new Check(waiter, exchangeCount, stepCount + MAX_AWAITED_STEP_COUNT, wallOriginMicros));
@@ -122,6 +125,21 @@ final class PauseGuard {
             waiter.handleVerdict(Verdict.UNANSWERED);
         } else {
             checkClock(wallOriginMicros, waiter);
+        }
+    }
+
+    /**
+     * Judges a request that the local replica alone has answered, so that no response has brought a peer's time.
+     *
+     * @param requiresPeer whether the request fails without a peer's time, and so waits even if none is likely to come
+     */
+    void checkLocalAnswer(long wallOriginMicros, boolean requiresPeer, Waiter waiter) {
+        if (!shard.cluster().getTimeService().isClockTrusted()) {
+            waiter.handleVerdict(Verdict.BEHIND);
+        } else if (requiresPeer || (!isCutOff && selectLivePeer() != null)) {
+            checkClockUnlessIsolated(wallOriginMicros, waiter);
+        } else {
+            waiter.handleVerdict(Verdict.UNANSWERED);
         }
     }
 
@@ -168,7 +186,7 @@ final class PauseGuard {
         }
         for (int count = 0; count < peers.size(); count++, nodeIndex++) {
             NodeInfo peer = getSelectedPeer();
-            if (peer != null && shard.cluster().isAlive(peer.id())) {
+            if (peer != null && shard.cluster().getLiveness().isAlive(peer.id())) {
                 return peer;
             }
         }

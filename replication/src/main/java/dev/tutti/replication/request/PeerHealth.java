@@ -120,7 +120,7 @@ final class PeerHealth {
             suspectPeer(peer);
             return false;
         }
-        return !peer.hasFailedProbe && shard.cluster().isAlive(peer.nodeId);
+        return !peer.hasFailedProbe && shard.cluster().getLiveness().isAlive(peer.nodeId);
     }
 
     /**
@@ -144,7 +144,7 @@ final class PeerHealth {
     private void sendProbe(CoordinatorPeer peer) {
         if (!isMember(peer)) {
             finishProbe(peer, true);
-        } else if (shard.cluster().isAlive(peer.nodeId)) {
+        } else if (shard.cluster().getLiveness().isAlive(peer.nodeId)) {
             queryPeer(peer, HealthProtocol.PROBE, hasAnswered -> finishProbe(peer, hasAnswered));
         } else {
             // Gossip may report the node's return before this shard can connect, so a probe must still confirm it.

@@ -191,7 +191,7 @@ abstract class ReadAttempt extends Attempt {
         if ((route.retainedMask & (1 << slot)) == 0) {
             return CoordinatorPeer.Rank.LAGGING;
         }
-        return coordinator.shard.cluster().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
+        return coordinator.shard.cluster().getLiveness().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
                 ? CoordinatorPeer.Rank.NOT_SERVING
                 : rank;
     }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of one partition, or a range scan of ranges that share a route. */
 final class ReadRequest extends CoordinatedRequest<ReadResult> {
-    static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
-            "no peer has confirmed this node's clock during the read, which a value with a TTL or a time function needs");
+    private static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
+            "no peer has confirmed this node's clock during the read, which a value with a TTL needs");
 
     /** A watermark stands still if it is older than this many request timeouts. */
     private static final int STALL_TIMEOUT_COUNT = 15;
@@ -52,6 +52,10 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     @Override
     @Nullable
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
+        // A jump since the command's time was read would falsify wallOriginMicros.
+        if (!coordinator.shard.cluster().getTimeService().isClockTrusted()) {
+            return UNTRUSTED_CLOCK;
+        }
         if (rangeScan != null && !coordinator.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
             return new RequestFailure.Failed(0, 0, 0, describeShortfall("the listed ranges no longer share replicas"));
         }

@@ -111,7 +111,8 @@ final class RepairAttempt extends ReadAttempt {
 
     /** A replica that is behind on live writes would fall further behind by pulling them too. */
     private boolean mayBeInFlight(long hlcTime) {
-        long ageMicros = coordinator.shard.cluster().getClock().getMicros() - hlcTime;
+        long ageMicros =
+                coordinator.shard.cluster().getTimeService().getClusterClock().getMicros() - hlcTime;
         return ageMicros < TimeUnit.NANOSECONDS.toMicros(coordinator.timeoutNanos);
     }
 

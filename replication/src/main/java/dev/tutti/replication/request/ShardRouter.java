@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeScanScope;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** Takes each request from the loop that received it to the coordinator of the shard that owns its range, and back. */
 public final class ShardRouter implements DataService {
     private record Link(Coordinator coordinator, Executor outbound, Executor inbound) {}
+
+    private static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
+            "no peer has confirmed this node's clock, which a time function or a timestamp ahead of that clock needs");
 
     private static final int DENSITY_SLOT_COUNT = 256;
 
@@ -38,17 +42,17 @@ public final class ShardRouter implements DataService {
     }
 
     @Override
-    public long generateTimestamp() {
-        return home.hybridLogicalClock.generateTimestamp();
+    public long generateTimestamp(RequestTime time) {
+        return home.hybridLogicalClock.generateTimestamp(time);
     }
 
     @Override
-    public void confirmClock(RequestCallback<Boolean> callback) {
-        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.readWallOriginMicros(), verdict -> {
+    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
+        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.toWallOriginMicros(time), verdict -> {
             switch (verdict) {
                 case CONFIRMED -> callback.onSuccess(true);
                 case BEHIND -> callback.onFailure(CoordinatedRequest.UNTRUSTED_CLOCK);
-                case UNANSWERED -> callback.onFailure(ReadRequest.UNCONFIRMED_CLOCK);
+                case UNANSWERED -> callback.onFailure(UNCONFIRMED_CLOCK);
             }
         });
     }
@@ -56,19 +60,17 @@ public final class ShardRouter implements DataService {
     @Override
     public void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
-        if (!checkClock(callback)) {
-            return;
-        }
         int shard = getShard(mutation.key());
         if (shard == homeShard) {
-            home.write(mutation, clockDependency, consistency, callback);
+            home.write(mutation, time, clockDependency, consistency, callback);
         } else {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.write(
-                    mutation, clockDependency, consistency, new ReturningCallback<>(link.inbound, callback)));
+                    mutation, time, clockDependency, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 
@@ -84,7 +86,7 @@ public final class ShardRouter implements DataService {
 
     /** Returns null while peers confirm the clock. */
     private @Nullable ExpiryGuard createExpiryGuard(long nowSeconds) {
-        long uncertaintyMicros = home.shard.cluster().getClockUncertaintyMicros();
+        long uncertaintyMicros = home.shard.cluster().getTimeService().getUncertaintyMicros();
         return uncertaintyMicros == 0 ? null : ExpiryGuard.create(nowSeconds, uncertaintyMicros);
     }
 
@@ -93,9 +95,6 @@ public final class ShardRouter implements DataService {
             @Nullable RangeScanScope rangeScan,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
-        if (!checkClock(callback)) {
-            return;
-        }
         int shard = getShard(command.key());
         if (shard == homeShard) {
             home.read(command, rangeScan, consistency, callback);
@@ -109,9 +108,6 @@ public final class ShardRouter implements DataService {
     @Override
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
-        if (!checkClock(callback)) {
-            return;
-        }
         ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
         if (guard == null) {
             startRangeScan(command, consistency, callback);
@@ -137,15 +133,6 @@ public final class ShardRouter implements DataService {
             densities[slot] = density;
         }
         return density;
-    }
-
-    /** The caller has just read the clock, and a wrong one may be corrected while the request waits in a queue. */
-    private boolean checkClock(RequestCallback<?> callback) {
-        boolean isTrusted = home.shard.cluster().isClockTrusted();
-        if (!isTrusted) {
-            callback.onFailure(CoordinatedRequest.UNTRUSTED_CLOCK);
-        }
-        return isTrusted;
     }
 
     private int getShard(PartitionKey key) {

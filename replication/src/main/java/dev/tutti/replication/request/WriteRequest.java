@@ -5,14 +5,10 @@ import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Assigns an HLC time to a mutation and checks its timestamps. Each attempt gets a new HLC time. */
+/** Assigns an HLC time to a mutation and checks it against the grace period. Each attempt gets a new HLC time. */
 final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
-    /** A timestamp further ahead would keep every other write from changing its cell for that long. */
-    private static final long MAX_TIMESTAMP_LEAD_MICROS = TimeUnit.HOURS.toMicros(1);
-
     private final Mutation mutation;
     private final ClockDependency clockDependency;
     private boolean wasSent;
@@ -32,7 +28,7 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
     @Override
     @Nullable
     RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
-        if (!coordinator.shard.cluster().getClock().isSet()) {
+        if (!coordinator.shard.cluster().getTimeService().getClusterClock().isSet()) {
             return UNTRUSTED_CLOCK;
         }
         QuorumPolicy policy = route.getPolicy(consistency);
@@ -53,12 +49,6 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
         Mutation timedMutation =
                 wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
         Mutation.Times times = timedMutation.assignHlcTime(hlcTime);
-        long wallMicros = coordinator.shard.getWallMicros();
-        if (times.maxTimestamp() > wallMicros + MAX_TIMESTAMP_LEAD_MICROS) {
-            return new RequestFailure.Invalid("timestamp " + times.maxTimestamp()
-                    + " is more than one hour ahead of the" + " coordinator's clock " + wallMicros
-                    + "; timestamps are microseconds since the Unix epoch");
-        }
         if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime)) {
             return new RequestFailure.Invalid(
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()

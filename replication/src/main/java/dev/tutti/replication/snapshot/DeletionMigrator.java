@@ -49,7 +49,8 @@ public final class DeletionMigrator {
         }
         isScheduled = true;
         long turnCount = metadata.getNodes().stream()
-                .filter(node -> node.id() < cluster.getLocalNodeId() && cluster.isAlive(node.id()))
+                .filter(node -> node.id() < cluster.getLocalNodeId()
+                        && cluster.getLiveness().isAlive(node.id()))
                 .count();
         var _ = loop.delay((turnCount + 1) * TURN_NANOS)
                 .thenCompose(_ -> migrateNextTable())

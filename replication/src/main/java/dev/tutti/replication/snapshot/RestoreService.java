@@ -104,7 +104,7 @@ public final class RestoreService {
         return Futures.callOn(loop, () -> {
             TableMetadata table = requireMarkedTable(target, cluster.getMetadata());
             return operation.apply(
-                    loop, new RowRestorer(loop, dataServices.get(shard), cluster::getMetadata, target.table(), table));
+                    loop, new RowRestorer(loop, dataServices.get(shard), cluster, target.table(), table));
         });
     }
 

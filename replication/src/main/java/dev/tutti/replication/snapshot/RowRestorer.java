@@ -1,10 +1,12 @@
 package dev.tutti.replication.snapshot;
 
+import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.Atoms;
@@ -15,8 +17,10 @@ import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import java.util.ArrayList;
@@ -26,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Writes a snapshot's rows to the table that was created for them, to a majority of their replicas, with their original timestamps and expiry
@@ -43,17 +46,16 @@ final class RowRestorer {
 
     private final EventLoop loop;
     private final DataService data;
-    private final Supplier<ClusterMetadata> metadata;
+    private final ClusterService cluster;
     private final int keyspaceId;
     private final int tableId;
     private final Map<Integer, Integer> columnIdsBySourceId = new HashMap<>();
 
     /** @param target was created with the columns of source, in their order */
-    RowRestorer(
-            EventLoop loop, DataService data, Supplier<ClusterMetadata> metadata, Table source, TableMetadata target) {
+    RowRestorer(EventLoop loop, DataService data, ClusterService cluster, Table source, TableMetadata target) {
         this.loop = loop;
         this.data = data;
-        this.metadata = metadata;
+        this.cluster = cluster;
         keyspaceId = target.keyspaceId();
         tableId = target.id();
         columnIdsBySourceId.put(Atoms.ROW_TOMBSTONE_COLUMN, Atoms.ROW_TOMBSTONE_COLUMN);
@@ -138,8 +140,14 @@ final class RowRestorer {
     }
 
     private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, int failureCount) {
-        CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(
-                callback -> data.write(mutation, chooseConsistency(mutation.key()), callback));
+        CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(callback -> {
+            RequestTime time = cluster.getTimeService().readRequestTime();
+            if (time == null) {
+                callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+            } else {
+                data.write(mutation, time, ClockDependency.NONE, chooseConsistency(mutation.key()), callback);
+            }
+        });
         // A replica may still hold the rows of the failed attempt, which the next one would assign another HLC time.
         return failureCount + 1 == MAX_WRITE_ATTEMPT_COUNT
                 ? attempt
@@ -150,7 +158,7 @@ final class RowRestorer {
 
     /** A cluster with fewer nodes than a quorum of the replication factor has no QUORUM, but has a majority of its replicas. */
     private ConsistencyLevel chooseConsistency(PartitionKey key) {
-        ClusterMetadata latest = metadata.get();
+        ClusterMetadata latest = cluster.getMetadata();
         KeyspaceMetadata keyspace = latest.getKeyspace(keyspaceId);
         if (keyspace == null) {
             return ConsistencyLevel.QUORUM;

@@ -96,7 +96,8 @@ public final class SnapshotService {
     private Source createSource(ClusterMetadata metadata) {
         // A wall clock that is ahead would make the restored tables refuse timestamps that these accept.
         long nowMicros = Math.min(
-                firstLoop.getClock().getWallMicros(), cluster.getClock().getMicros());
+                firstLoop.getClock().getWallMicros(),
+                cluster.getTimeService().getClusterClock().getMicros());
         var keyspaces = new ArrayList<Keyspace>();
         var tables = new ArrayList<Table>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
@@ -153,7 +154,7 @@ public final class SnapshotService {
                     SnapshotPlanner.assignRanges(
                             metadata,
                             request.ranges(),
-                            node -> cluster.getNodeStatus(node.id()) != NodeStatus.DOWN
+                            node -> cluster.getLiveness().getNodeStatus(node.id()) != NodeStatus.DOWN
                                     && !request.excludedAddresses().contains(node.address())));
         });
     }

@@ -15,6 +15,8 @@ record Cutoff(long maxHlcTime, long settledNanos) {
 
     static Cutoff createNow(ShardContext shard) {
         long nowNanos = shard.getMonotonicNanos();
-        return new Cutoff(shard.cluster().getClock().getHlcTimeBound(nowNanos), nowNanos + SETTLING_NANOS);
+        return new Cutoff(
+                shard.cluster().getTimeService().getClusterClock().getHlcTimeBound(nowNanos),
+                nowNanos + SETTLING_NANOS);
     }
 }

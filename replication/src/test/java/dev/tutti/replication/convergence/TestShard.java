@@ -7,8 +7,6 @@ import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.gossip.ClockMonitor;
-import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.ClusterIdentity;
@@ -17,6 +15,7 @@ import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -246,18 +245,17 @@ public final class TestShard {
 
     private static ClusterService createCluster(EventLoop loop, int nodeId, StartKind startKind) {
         Duration maxOffset = SETTINGS.maxClockOffset();
-        var monitor = new ClockMonitor(loop.getClock(), maxOffset);
+        var time = new TimeService(loop.getClock(), maxOffset);
         // No peer confirms this clock, and an untrusted one purges nothing.
-        monitor.setOnlyMember(true);
-        var clock = new ClusterClock(loop.getClock(), monitor, maxOffset);
-        clock.acceptPeerEstimate(loop.getClock().getWallMicros());
+        time.setOnlyMember(true);
+        time.getClusterClock().acceptPeerEstimate(loop.getClock().getWallMicros());
         return (ClusterService) Proxy.newProxyInstance(
                 ClusterService.class.getClassLoader(),
                 new Class<?>[] {ClusterService.class},
                 (_, method, _) -> switch (method.getName()) {
                     case "getLocalNodeId" -> nodeId;
                     case "isNewDisk" -> startKind != StartKind.RESTARTED;
-                    case "getClock" -> clock;
+                    case "getTimeService" -> time;
                     case "confirmLatestEpoch" -> CompletableFuture.completedFuture(true);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });

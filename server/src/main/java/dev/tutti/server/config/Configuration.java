@@ -67,14 +67,15 @@ public record Configuration(
     private static Configuration bind(SettingsBinder binder, Map<String, String> values) {
         NodeOptions node = binder.bind("", NodeOptions.DEFAULTS);
         var memory = HeapDivision.ofThisProcess(node.getEffectiveShardCount());
+        NodeSettings dataNode = bindDataNode(binder, values, node, memory);
         return new Configuration(
                 node,
                 binder.bind("internode.", InternodeSettings.DEFAULTS),
                 binder.bind("client.", ClientSettings.DEFAULTS),
                 binder.bind("admin.", AdminSettings.DEFAULTS),
                 binder.bind("security.", SecuritySettings.DEFAULTS),
-                binder.bind("cql.", memory.createCqlSettings()),
-                bindDataNode(binder, values, node, memory),
+                binder.bind("cql.", memory.createCqlSettings(dataNode.cluster().maxClockOffset())),
+                dataNode,
                 Map.copyOf(values));
     }
 

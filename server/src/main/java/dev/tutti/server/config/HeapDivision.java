@@ -1,9 +1,11 @@
 package dev.tutti.server.config;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.core.memory.MemoryBudget;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.storage.StorageSettings;
+import java.time.Duration;
 
 /**
  * Derives the default memory limits from the heap. They sum to about 70% of it at most, because a concurrent collector
@@ -65,8 +67,11 @@ public record HeapDivision(long heapBytes, int shardCount) {
                 maxHintBytes);
     }
 
-    CqlSettings createCqlSettings() {
+    /** The limits on timestamps grow with maxClockOffset, since a trusted node's own clock may be that wrong. */
+    CqlSettings createCqlSettings(Duration maxClockOffset) {
         CqlSettings base = CqlSettings.DEFAULTS;
+        Duration excessOffset = maxClockOffset.minus(ClusterSettings.DEFAULT.maxClockOffset());
+        Duration allowance = excessOffset.isPositive() ? excessOffset : Duration.ZERO;
         return new CqlSettings(
                 base.clientPort(),
                 base.maxRequestBytes(),
@@ -74,6 +79,9 @@ public record HeapDivision(long heapBytes, int shardCount) {
                 base.maxInFlightRequestsPerShard(),
                 base.maxPageBytes(),
                 Math.min(base.statementCacheBytes(), (long) (heapBytes * STATEMENT_CACHE_SHARE)),
+                base.maxTimestampLead().plus(allowance),
+                base.maxTimestampLag().plus(allowance),
+                base.statementOrderTolerance(),
                 base.allowChangesWithSilentNodes(),
                 base.allowPartialWritesInLargeResults());
     }

@@ -33,7 +33,7 @@ final class ClusterEventLog {
 
     static void start(EventLoop controlLoop, ClusterService cluster) {
         var log = new ClusterEventLog(cluster);
-        cluster.addStatusListener((_, _) -> log.hasChanges = true);
+        cluster.getLiveness().addStatusListener((_, _) -> log.hasChanges = true);
         cluster.addMetadataListener(_ -> log.hasChanges = true);
         controlLoop.scheduleRepeatedly(PERIOD_NANOS, () -> {
             log.logPeerChanges();
@@ -49,7 +49,7 @@ final class ClusterEventLog {
         var states = new HashMap<String, String>();
         for (NodeInfo node : cluster.getMetadata().getNodes()) {
             if (node.id() != cluster.getLocalNodeId()) {
-                NodeStatus status = cluster.getNodeStatus(node.id());
+                NodeStatus status = cluster.getLiveness().getNodeStatus(node.id());
                 states.put(node.address(), status + " (" + node.state() + ")");
             }
         }
@@ -68,7 +68,7 @@ final class ClusterEventLog {
     }
 
     private void logClockChange() {
-        boolean isTrusted = cluster.isClockTrusted();
+        boolean isTrusted = cluster.getTimeService().isClockTrusted();
         if (isTrusted && !wasClockTrusted) {
             LOGGER.info("The clock agrees with the peers'");
         } else if (!isTrusted && wasClockTrusted) {

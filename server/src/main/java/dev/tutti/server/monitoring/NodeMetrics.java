@@ -164,7 +164,7 @@ final class NodeMetrics {
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
             gauge.dataPoint(GaugeDataPointSnapshot.builder()
                     .labels(Labels.of("keyspace", keyspace.name()))
-                    .value(new QuorumCalculator(metadata, keyspace).computeLackingShare(cluster::isAlive))
+                    .value(new QuorumCalculator(metadata, keyspace).computeLackingShare(cluster.getLiveness()::isAlive))
                     .build());
         }
         metrics.metricSnapshot(gauge.build());

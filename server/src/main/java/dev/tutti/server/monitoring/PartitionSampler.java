@@ -1,5 +1,6 @@
 package dev.tutti.server.monitoring;
 
+import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -56,23 +57,24 @@ final class PartitionSampler implements DataService {
     }
 
     @Override
-    public long generateTimestamp() {
-        return delegate.generateTimestamp();
+    public long generateTimestamp(RequestTime time) {
+        return delegate.generateTimestamp(time);
     }
 
     @Override
-    public void confirmClock(RequestCallback<Boolean> callback) {
-        delegate.confirmClock(callback);
+    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
+        delegate.confirmClock(time, callback);
     }
 
     @Override
     public void write(
             Mutation mutation,
+            RequestTime time,
             ClockDependency clockDependency,
             ConsistencyLevel consistency,
             RequestCallback<WriteAcknowledgement> callback) {
         recordAccess(mutation.key());
-        delegate.write(mutation, clockDependency, consistency, callback);
+        delegate.write(mutation, time, clockDependency, consistency, callback);
     }
 
     @Override

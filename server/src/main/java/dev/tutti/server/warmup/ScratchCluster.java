@@ -49,6 +49,9 @@ final class ScratchCluster implements AutoCloseable {
             Map.entry("dedicated_processors", "false"),
             Map.entry("cluster.range_count", "512"),
             Map.entry("cluster.max_clock_offset", "300ms"),
+            // Warm-up must go on while its threads are starved, or the wall clock is stepped.
+            Map.entry("cql.max_timestamp_lead", "24h"),
+            Map.entry("cql.max_timestamp_lag", "24h"),
             Map.entry("anti_entropy.tick_interval", "50ms"),
             Map.entry("anti_entropy.seal_margin", "400ms"),
             Map.entry("anti_entropy.audit_period", "1m"),

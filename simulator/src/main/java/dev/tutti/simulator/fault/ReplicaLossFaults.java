@@ -304,7 +304,13 @@ final class ReplicaLossFaults {
             return false;
         }
         // The status adds the cluster clock's present lag, which a watermark from before a full stop did not have.
-        long lagMicros = Math.max(0, node.getDataNode().getCluster().getClock().getLagMicros());
+        long lagMicros = Math.max(
+                0,
+                node.getDataNode()
+                        .getCluster()
+                        .getTimeService()
+                        .getClusterClock()
+                        .getLagMicros());
         return IntStream.range(0, node.getShardCount())
                 .mapToObj(shard ->
                         node.getDataNode().getShard(shard).convergence().getStatus())

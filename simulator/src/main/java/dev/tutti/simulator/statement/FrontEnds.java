@@ -33,6 +33,9 @@ public final class FrontEnds {
                 defaults.maxInFlightRequestsPerShard(),
                 defaults.maxPageBytes(),
                 defaults.statementCacheBytes(),
+                defaults.maxTimestampLead(),
+                defaults.maxTimestampLag(),
+                defaults.statementOrderTolerance(),
                 allowChangesWithSilentNodes,
                 defaults.allowPartialWritesInLargeResults());
     }

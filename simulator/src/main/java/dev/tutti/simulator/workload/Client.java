@@ -1,6 +1,7 @@
 package dev.tutti.simulator.workload;
 
-import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -8,6 +9,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.PartitionPage;
@@ -31,7 +33,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +64,7 @@ public final class Client {
     private final String address;
     private final EventLoop loop;
     private final DataService service;
-    private final ClusterService member;
+    private final TimeService timeService;
     private final Set<RequestCallback<?>> pendingCallbacks = new LinkedHashSet<>();
     private boolean isConnected = true;
 
@@ -71,7 +74,7 @@ public final class Client {
         address = node.getAddress();
         loop = node.getProcess().getLoop(shard);
         service = node.getDataNode().getDataServices().get(shard);
-        member = node.getDataNode().getCluster();
+        timeService = node.getDataNode().getCluster().getTimeService();
         node.getProcess().addExitListener(() -> {
             isConnected = false;
             List.copyOf(pendingCallbacks).forEach(callback -> callback.onFailure(DISCONNECTED));
@@ -88,13 +91,16 @@ public final class Client {
         Supplier<Span> span = history.beginSpan(address, consistency);
         var atoms = new ArrayList<Atom>();
         var clockErrorMicros = new long[1];
-        return this.<WriteAcknowledgement>send(consistency, callback -> {
-                    long timestamp = member.getClockUncertaintyMicros() == 0
-                            ? service.generateTimestamp()
-                            : cluster.getTrueWallMicros();
+        return this.<WriteAcknowledgement>send(consistency, (time, callback) -> {
+                    long timestamp = time.isUncertain() ? cluster.getTrueWallMicros() : service.generateTimestamp(time);
                     clockErrorMicros[0] = timestamp - cluster.getTrueWallMicros();
                     atoms.addAll(createAtoms.apply(timestamp));
-                    service.write(new Mutation(key, RowCodec.encodeAtoms(atoms)), consistency, callback);
+                    service.write(
+                            new Mutation(key, RowCodec.encodeAtoms(atoms)),
+                            time,
+                            ClockDependency.NONE,
+                            consistency,
+                            callback);
                 })
                 .thenApply(response -> {
                     RequestFailure failure = response.failure();
@@ -117,8 +123,7 @@ public final class Client {
     public CompletableFuture<@Nullable List<Atom>> read(
             PartitionKey key, ConsistencyLevel consistency, List<RowSlice> slices, boolean isReversed, int pageSize) {
         return readPages(
-                () -> new ReadCommand(
-                        key, slices, isReversed, pageSize, loop.getClock().getWallMicros() / 1_000_000),
+                time -> new ReadCommand(key, slices, isReversed, pageSize, time.getSeconds()),
                 consistency,
                 new ArrayList<>());
     }
@@ -134,11 +139,11 @@ public final class Client {
     }
 
     private CompletableFuture<@Nullable List<Atom>> readPages(
-            Supplier<ReadCommand> createCommand, ConsistencyLevel consistency, List<Atom> liveAtoms) {
+            Function<RequestTime, ReadCommand> createCommand, ConsistencyLevel consistency, List<Atom> liveAtoms) {
         Supplier<Span> span = beginReadSpan(consistency);
         var sentCommand = new CompletableFuture<ReadCommand>();
-        return this.<ReadResult>send(consistency, callback -> {
-                    sentCommand.complete(createCommand.get());
+        return this.<ReadResult>send(consistency, (time, callback) -> {
+                    sentCommand.complete(createCommand.apply(time));
                     readWithin(INITIAL_RESERVED_BYTES, sentCommand.resultNow(), consistency, callback);
                 })
                 .thenCompose(response -> {
@@ -152,7 +157,7 @@ public final class Client {
                     return boundary == null
                             ? CompletableFuture.completedFuture(liveAtoms)
                             : readPages(
-                                    () -> command.resumeAt(boundary, command.liveRowLimit()), consistency, liveAtoms);
+                                    _ -> command.resumeAt(boundary, command.liveRowLimit()), consistency, liveAtoms);
                 });
     }
 
@@ -221,14 +226,8 @@ public final class Client {
             int tableId, ConsistencyLevel consistency, int pageSize, List<PartitionKey> knownKeys) {
         Supplier<Span> span = beginReadSpan(consistency);
         return listPages(
-                        () -> new RangeScanCommand(
-                                tableId,
-                                Long.MIN_VALUE,
-                                Long.MAX_VALUE,
-                                null,
-                                pageSize,
-                                pageSize,
-                                loop.getClock().getWallMicros() / 1_000_000),
+                        time -> new RangeScanCommand(
+                                tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, pageSize, pageSize, time.getSeconds()),
                         consistency,
                         new ArrayList<>())
                 .thenApply(keys -> {
@@ -247,11 +246,13 @@ public final class Client {
     }
 
     private CompletableFuture<@Nullable List<PartitionKey>> listPages(
-            Supplier<RangeScanCommand> createCommand, ConsistencyLevel consistency, List<PartitionKey> keys) {
+            Function<RequestTime, RangeScanCommand> createCommand,
+            ConsistencyLevel consistency,
+            List<PartitionKey> keys) {
         Supplier<Span> span = beginReadSpan(consistency);
         var sentCommand = new CompletableFuture<RangeScanCommand>();
-        return this.<PartitionPage>send(consistency, callback -> {
-                    sentCommand.complete(createCommand.get());
+        return this.<PartitionPage>send(consistency, (time, callback) -> {
+                    sentCommand.complete(createCommand.apply(time));
                     service.listPartitions(sentCommand.resultNow(), consistency, callback);
                 })
                 .thenCompose(response -> {
@@ -271,7 +272,7 @@ public final class Client {
                     RangeScanCommand next = page.next();
                     return next == null
                             ? CompletableFuture.completedFuture(keys)
-                            : listPages(() -> next, consistency, keys);
+                            : listPages(_ -> next, consistency, keys);
                 });
     }
 
@@ -290,7 +291,7 @@ public final class Client {
     }
 
     private <T> CompletableFuture<Response<T>> send(
-            ConsistencyLevel consistency, Consumer<RequestCallback<T>> request) {
+            ConsistencyLevel consistency, BiConsumer<RequestTime, RequestCallback<T>> request) {
         var response = new CompletableFuture<Response<T>>();
         var callback = new RequestCallback<T>() {
             @Override
@@ -318,7 +319,14 @@ public final class Client {
         };
         pendingCallbacks.add(callback);
         if (isConnected) {
-            loop.execute(() -> request.accept(callback));
+            loop.execute(() -> {
+                RequestTime time = timeService.readRequestTime();
+                if (time == null) {
+                    callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+                } else {
+                    request.accept(time, callback);
+                }
+            });
         } else {
             callback.onFailure(DISCONNECTED);
         }

@@ -2,15 +2,19 @@ package dev.tutti.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.ClusterLayout;
 import dev.tutti.simulator.cluster.ReplicaInspector;
@@ -32,6 +36,7 @@ import dev.tutti.testkit.simulation.Simulation;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -266,6 +271,19 @@ public final class Scenario {
             obstacle = cluster.findUnsettledState(startMicros);
             assertThat(getTimestamp() - startMicros).as("%s", obstacle).isLessThan(60_000_000);
         }
+    }
+
+    /** Returns the acknowledgement or the failure of a write that the history does not record. */
+    public Object writeMutation(SimulatedNode node, Mutation mutation, ConsistencyLevel consistency) {
+        TimeService timeService = node.getDataNode().getCluster().getTimeService();
+        return this.<WriteAcknowledgement>callDataService(
+                node,
+                (service, callback) -> service.write(
+                        mutation,
+                        Objects.requireNonNull(timeService.readRequestTime()),
+                        ClockDependency.NONE,
+                        consistency,
+                        callback));
     }
 
     /** Sends a request that no checker records, and returns its result or its {@link RequestFailure}. */

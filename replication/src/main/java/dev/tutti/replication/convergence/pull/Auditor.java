@@ -158,7 +158,7 @@ public final class Auditor {
         }
         long wallMicros = context.loop().getClock().getWallMicros();
         // A fast clock would leave out the live cells of a write that have a TTL, and import the rest of it.
-        if (!context.cluster().isClockTrusted()) {
+        if (!context.cluster().getTimeService().isClockTrusted()) {
             return CompletableFuture.failedFuture(new TransferException(
                     "the audit cannot tell expired cells, as this node's clock is not confirmed"));
         }

@@ -62,7 +62,7 @@ public final class DiskMarkerChecks {
         }
         if (isCheckedByPeer && !isProofInUse) {
             nodes.stream()
-                    .filter(node -> cluster.getNodeStatus(node.nodeId()) == NodeStatus.STARTING)
+                    .filter(node -> cluster.getLiveness().getNodeStatus(node.nodeId()) == NodeStatus.STARTING)
                     .forEach(node -> failedStarts.probeNode(node.nodeId()));
             // Between two starts a node was down, which lets the proof count although gossip was too slow to say so.
             if (areAllUnreachable(nodeId -> !failedStarts.hasFailed(nodeId))) {
@@ -128,7 +128,7 @@ public final class DiskMarkerChecks {
     }
 
     private boolean isReachable(UncheckedNode node, boolean includesStarting) {
-        NodeStatus status = cluster.getNodeStatus(node.nodeId());
+        NodeStatus status = cluster.getLiveness().getNodeStatus(node.nodeId());
         Long contactNanos = contactNanosByAddress.get(node.address());
         return (status != NodeStatus.DOWN && (includesStarting || status != NodeStatus.STARTING))
                 || (contactNanos != null && clock.getMonotonicNanos() - contactNanos < contactTimeoutNanos);

@@ -56,7 +56,7 @@ final class RoundProtocol {
             long restartToken,
             @JsonProperty("isWitnessUnlogged") boolean isObservedPositionUnlogged) {}
 
-    /** The sender's clocks, in microseconds; see {@link dev.tutti.cluster.gossip.ClusterClock}. */
+    /** The sender's clocks, in microseconds; see {@link dev.tutti.cluster.time.ClusterClock}. */
     record Times(long estimate, @JsonProperty("seal") long closedTimestamp, long purgeFence) {}
 
     /**

@@ -1,9 +1,9 @@
 package dev.tutti.replication.convergence.state;
 
 import dev.tutti.cluster.ClusterService;
-import dev.tutti.cluster.gossip.ClusterClock;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
@@ -29,7 +29,7 @@ public record ConvergenceContext(
         ClusterService cluster,
         Supplier<ClusterMetadata> metadataView) {
     public ClusterClock closedTimestampClock() {
-        return cluster.getClock();
+        return cluster.getTimeService().getClusterClock();
     }
 
     public EventLoop loop() {

@@ -64,7 +64,12 @@ class ClockDriftTest {
         clock.setRate(2, false);
         scenario.simulation.runFor(Duration.ofMinutes(1));
 
-        assertThat(scenario.getNode(0).getDataNode().getCluster().getClock().getMicros())
+        assertThat(scenario.getNode(0)
+                        .getDataNode()
+                        .getCluster()
+                        .getTimeService()
+                        .getClusterClock()
+                        .getMicros())
                 .isLessThanOrEqualTo(scenario.getTimestamp());
         requireRecovery();
     }

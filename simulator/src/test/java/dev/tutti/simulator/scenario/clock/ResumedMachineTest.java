@@ -117,7 +117,8 @@ class ResumedMachineTest {
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
-        scenario.simulation.runUntil(() -> resumed.getDataNode().getCluster().isClockTrusted());
+        scenario.simulation.runUntil(
+                () -> resumed.getDataNode().getCluster().getTimeService().isClockTrusted());
         assertThat(write).isNotDone();
         scenario.simulation.getNetwork().setDropFilter(_ -> false);
 

@@ -2,7 +2,7 @@ package dev.tutti.simulator.scenario.clock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tutti.cluster.gossip.ClusterClock;
+import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
@@ -131,7 +131,8 @@ class SharedClockFaultTest {
             setClockError(secondSeed, Duration.ofDays(-365));
             cluster.addMetadataObserver(_ -> setClockError(secondSeed, Duration.ZERO));
         });
-        ClusterClock clock = scenario.getNode(0).getDataNode().getCluster().getClock();
+        ClusterClock clock =
+                scenario.getNode(0).getDataNode().getCluster().getTimeService().getClusterClock();
         assertThat(clock.getLagMicros()).isPositive();
         requireWritesThroughEveryNode(scenario);
 
@@ -214,19 +215,15 @@ class SharedClockFaultTest {
     }
 
     /** Shows a limit; see journal/bugs/clocks/undetectable-clock-errors.md. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void timestampFromFastClocksOutranksLaterWritesUntilItsTime(boolean isClientClock) {
+    @Test
+    void timestampFromFastClocksOutranksLaterWritesUntilItsTime() {
         var scenario = new Scenario(1, 3, 3);
         Duration error = Duration.ofMinutes(2);
         CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
         execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
-        setClockError(scenario.cluster.getNodes(), isClientClock ? Duration.ZERO : error);
+        setClockError(scenario.cluster.getNodes(), error);
         scenario.simulation.runFor(RECOVERY_LIMIT);
-        String using = isClientClock
-                ? " USING TIMESTAMP " + (scenario.getTimestamp() + TimeUnit.MICROSECONDS.convert(error))
-                : "";
-        execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 1)" + using);
+        execute(scenario, client, "INSERT INTO music.pairs (key, value) VALUES (1, 1)");
         setClockError(scenario.cluster.getNodes(), Duration.ZERO);
         scenario.simulation.runFor(RECOVERY_LIMIT);
 
@@ -250,7 +247,8 @@ class SharedClockFaultTest {
         scenario.converge();
         PartitionKey key = scenario.createKey(1);
         scenario.writeToAll(key, scenario.createDelete(0));
-        ClusterClock clock = scenario.getNode(0).getDataNode().getCluster().getClock();
+        ClusterClock clock =
+                scenario.getNode(0).getDataNode().getCluster().getTimeService().getClusterClock();
         assertThat(clock.getLagMicros()).isPositive();
 
         scenario.simulation.runFor(ClusterClock.CONFIRMATION_PERIOD.minusSeconds(10));

@@ -299,7 +299,7 @@ class DiskProofTest {
         // Gossip then confirms the clock, while no round reveals the rollback.
         scenario.pauseRepair();
         attester.start();
-        scenario.simulation.runUntil(restored.getDataNode().getCluster()::isClockTrusted);
+        scenario.simulation.runUntil(restored.getDataNode().getCluster().getTimeService()::isClockTrusted);
 
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
         assertThat(admitsWrites(restored)).isFalse();
@@ -325,7 +325,7 @@ class DiskProofTest {
         attester.start();
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(restored.getDataNode().getCluster().isAlive(attester.getNodeId()))
+        assertThat(restored.getDataNode().getCluster().getLiveness().isAlive(attester.getNodeId()))
                 .isFalse();
         assertThat(getReadiness(restored)).isEqualTo(ReadReadiness.NOT_READY);
     }

@@ -78,8 +78,9 @@ class RestartRecoveryTest {
         scenario.pauseRepair();
         for (int startIndex = 0; startIndex < 3; startIndex++) {
             failing.start();
-            scenario.simulation.runUntil(() ->
-                    restarted.getDataNode().getCluster().getNodeStatus(failing.getNodeId()) == NodeStatus.STARTING);
+            scenario.simulation.runUntil(
+                    () -> restarted.getDataNode().getCluster().getLiveness().getNodeStatus(failing.getNodeId())
+                            == NodeStatus.STARTING);
             failing.getMachine().killProcess();
             writeKeys(ConsistencyLevel.QUORUM, 1);
             scenario.simulation.runFor(SETTLE_TIME);

@@ -203,8 +203,12 @@ class RolledBackClosedTimestampTest {
 
     private void startUntilClockIsSet(SimulatedNode node) {
         node.start();
-        scenario.simulation.runUntil(() ->
-                node.isServing() && node.getDataNode().getCluster().getClock().isSet());
+        scenario.simulation.runUntil(() -> node.isServing()
+                && node.getDataNode()
+                        .getCluster()
+                        .getTimeService()
+                        .getClusterClock()
+                        .isSet());
     }
 
     private List<Integer> listRangesThatRefuseWrites(SimulatedNode node) {

@@ -129,8 +129,7 @@ class LargeReadTest {
 
     private void writeRows(RowListWriter writer, ConsistencyLevel consistency) {
         var mutation = new Mutation(key, writer.output().toByteArray());
-        Object outcome = scenario.<WriteAcknowledgement>callDataService(
-                coordinator, (service, callback) -> service.write(mutation, consistency, callback));
+        Object outcome = scenario.writeMutation(coordinator, mutation, consistency);
         assertThat(outcome).isInstanceOf(WriteAcknowledgement.class);
     }
 

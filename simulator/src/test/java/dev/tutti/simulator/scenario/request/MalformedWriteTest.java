@@ -7,7 +7,6 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.RequestFailure;
-import dev.tutti.replication.request.WriteAcknowledgement;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.RowCodec;
 import dev.tutti.simulator.scenario.Scenario;
@@ -26,9 +25,7 @@ class MalformedWriteTest {
                 .writeBytes(RowCodec.encodeAtoms(List.of(scenario.createValue(1, 1))))
                 .toByteArray();
 
-        Object outcome = scenario.<WriteAcknowledgement>callDataService(
-                scenario.getNode(0),
-                (service, callback) -> service.write(new Mutation(key, rows), ConsistencyLevel.QUORUM, callback));
+        Object outcome = scenario.writeMutation(scenario.getNode(0), new Mutation(key, rows), ConsistencyLevel.QUORUM);
 
         assertThat(outcome).isInstanceOf(RequestFailure.class);
         for (SimulatedNode peer : List.of(scenario.getNode(1), scenario.getNode(2))) {

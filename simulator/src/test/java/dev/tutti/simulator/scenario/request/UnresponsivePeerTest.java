@@ -52,7 +52,8 @@ class UnresponsivePeerTest {
         dropShardMessagesTo(
                 scenario.getNode(1).getAddress(), scenario.getNode(2).getAddress());
         scenario.simulation.runUntil(() -> scenario.cluster.getNodes().stream()
-                .allMatch(node -> coordinator.getDataNode().getCluster().isAlive(node.getNodeId())));
+                .allMatch(node ->
+                        coordinator.getDataNode().getCluster().getLiveness().isAlive(node.getNodeId())));
 
         assertThat(write(ConsistencyLevel.QUORUM, 2)).isEqualTo(Outcome.REFUSED);
     }

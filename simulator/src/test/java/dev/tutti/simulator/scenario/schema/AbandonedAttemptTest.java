@@ -133,7 +133,7 @@ class AbandonedAttemptTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {900, 5_000, 3_600_000})
+    @ValueSource(ints = {900, 5_000, 9_900})
     void storesWriteOfSlowClientAfterTruncate(int lagMillis) {
         long lagMicros = TimeUnit.MILLISECONDS.toMicros(lagMillis);
         scenario.simulation.await(delayedClient.execute(QUORUM, SELECT, scenario.getTimestamp() - lagMicros));

@@ -388,7 +388,6 @@ class RestoreTest {
     private Object writeValue(PartitionKey partition, Cell cell, long timestamp) {
         var mutation = new Mutation(
                 partition, RowCodec.encodeAtoms(List.of(Atom.ofValue(cell, timestamp, Atoms.NO_EXPIRY, 99))));
-        return scenario.<WriteAcknowledgement>callDataService(
-                saver, (service, callback) -> service.write(mutation, ConsistencyLevel.QUORUM, callback));
+        return scenario.writeMutation(saver, mutation, ConsistencyLevel.QUORUM);
     }
 }

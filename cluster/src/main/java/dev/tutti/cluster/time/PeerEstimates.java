@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 import java.util.concurrent.atomic.AtomicLong;
 

@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;

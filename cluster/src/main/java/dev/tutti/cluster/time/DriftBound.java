@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 /**
  * Bounds what the monotonic clock may have gained on the true time: a tenth of the elapsed time, and all of a gap

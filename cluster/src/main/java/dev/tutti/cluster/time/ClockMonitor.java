@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
@@ -11,6 +11,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares this node's wall clock with its peers'. A sample is a peer's wall time minus the local monotonic time, so
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * stood for {@link #JUMP_HOLD_PERIOD}, so clocks that jump together do not confirm each other before that. Confined to
  * the control loop, but for {@link #invalidateSamples} and the methods that change nothing.
  */
-public final class ClockMonitor {
+final class ClockMonitor {
     private static final Duration JUMP_HOLD_PERIOD = Duration.ofSeconds(20);
     private static final int MAX_SAMPLE_COUNT = 6;
     /** A pause between reading the two clocks looks like a jump, so a negative verdict is measured again. */
@@ -47,6 +48,9 @@ public final class ClockMonitor {
     private final AtomicLong minSendMicros = new AtomicLong(Long.MIN_VALUE);
 
     private volatile DriftBound driftBound = DriftBound.INITIAL;
+    /** Until this elapsed time, the shards may be reading requests that arrived during the last gap. */
+    private volatile long backlogEndMicros;
+
     private volatile long toleranceMicros;
     private long tickTimeoutMicros = Long.MAX_VALUE / 2;
     private long lastTickMicros;
@@ -57,7 +61,7 @@ public final class ClockMonitor {
     /** The sample that peers take of this node. */
     private volatile long announcedSample;
 
-    public ClockMonitor(Clock clock, Duration maxOffset) {
+    ClockMonitor(Clock clock, Duration maxOffset) {
         this.clock = clock;
         maxOffsetMicros = TimeUnit.MICROSECONDS.convert(maxOffset);
         toleranceMicros = maxOffsetMicros;
@@ -66,8 +70,27 @@ public final class ClockMonitor {
         announcedSample = measureLocalClock();
     }
 
-    /** Returns whether this node and the peers that agree with it outnumber the peers that do not. */
-    public boolean isTrusted() {
+    /**
+     * Returns the wall time if this node and the peers that agree with it outnumber the peers that do not, or else null.
+     * The verdict and the result come from one reading, since a jump or a new sample may fall between two.
+     */
+    @Nullable
+    RequestTime readTrustedTime() {
+        for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
+            Sample[] peerSamples = samples;
+            // In this order, a stall between the two readings cannot make the wall clock look behind.
+            long monotonicNanos = clock.getMonotonicNanos();
+            long wallMicros = clock.getWallMicros();
+            long elapsedMicros = toElapsedMicros(monotonicNanos);
+            if (isConfirmed(peerSamples, wallMicros - elapsedMicros)) {
+                return new RequestTime(
+                        wallMicros, monotonicNanos, computeUncertaintyMicros(peerSamples, wallMicros, elapsedMicros));
+            }
+        }
+        return null;
+    }
+
+    boolean isTrusted() {
         for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
             if (isWallTimeTrusted(clock.getWallMicros())) {
                 return true;
@@ -76,13 +99,19 @@ public final class ClockMonitor {
         return false;
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#isWallTimeTrusted}. */
-    public boolean isWallTimeTrusted(long wallMicros) {
+    boolean isWallTimeTrusted(long wallMicros) {
         return isConfirmed(samples, wallMicros - getElapsedMicros());
     }
 
+    /** Returns whether a gap between ticks lasts now, or ended within the last tick timeout. */
+    boolean wasRecentlyPaused() {
+        // A gap moves from driftBound to backlogEndMicros, so they are read in that order.
+        long elapsedMicros = getElapsedMicros();
+        return elapsedMicros > driftBound.gapStartMicros() || elapsedMicros < backlogEndMicros;
+    }
+
     /** Returns this node's wall time minus the median of its peers', or else minus the time that it announces. */
-    public long computeOffsetMicros() {
+    long computeOffsetMicros() {
         long[] sorted = streamPeerOrigins().sorted().toArray();
         return measureLocalClock() - (sorted.length == 0 ? announcedSample : sorted[sorted.length / 2]);
     }
@@ -102,12 +131,13 @@ public final class ClockMonitor {
         return Stream.of(samples).mapToLong(Sample::originMicros);
     }
 
-    /** Returns how far the wall clock may have drifted since a peer confirmed it, or 0 while that is tolerated. */
-    public long getUncertaintyMicros() {
-        if (isOnlyMember) {
-            return 0;
-        }
-        long driftMicros = computeMaxDriftMicros(samples, clock.getWallMicros(), getElapsedMicros());
+    long getUncertaintyMicros() {
+        return computeUncertaintyMicros(samples, clock.getWallMicros(), getElapsedMicros());
+    }
+
+    /** Returns how far wallMicros may have drifted since a peer confirmed the clock, or 0 while that is tolerated. */
+    private long computeUncertaintyMicros(Sample[] peerSamples, long wallMicros, long elapsedMicros) {
+        long driftMicros = isOnlyMember ? 0 : computeMaxDriftMicros(peerSamples, wallMicros, elapsedMicros);
         return driftMicros > toleranceMicros ? driftMicros : 0;
     }
 
@@ -171,6 +201,9 @@ public final class ClockMonitor {
 
     private void continueDriftBound(long elapsedMicros, long timeoutMicros) {
         DriftBound previous = driftBound;
+        if (elapsedMicros > previous.gapStartMicros()) {
+            backlogEndMicros = elapsedMicros + tickTimeoutMicros;
+        }
         driftBound = previous.continueAt(elapsedMicros, timeoutMicros);
     }
 
@@ -196,7 +229,7 @@ public final class ClockMonitor {
     }
 
     /** Returns whether the clock has anything to be compared with. */
-    public boolean isMeasured() {
+    boolean isMeasured() {
         return isOnlyMember || samples.length > 0;
     }
 
@@ -230,7 +263,7 @@ public final class ClockMonitor {
         return isOnlyMember;
     }
 
-    public void setOnlyMember(boolean newValue) {
+    void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
             samples = new Sample[] {createSample(announcedSample, announcedSample, getElapsedMicros(), 0)};

@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 import dev.tutti.core.runtime.Clock;
 import java.time.Duration;
@@ -60,7 +60,7 @@ public final class ClusterClock {
 
     private volatile Runnable pauseListener = () -> {};
 
-    public ClusterClock(Clock clock, ClockMonitor monitor, Duration maxOffset) {
+    ClusterClock(Clock clock, ClockMonitor monitor, Duration maxOffset) {
         this.clock = clock;
         this.monitor = monitor;
         maxOffsetMicros = TimeUnit.MICROSECONDS.convert(maxOffset);

@@ -1,4 +1,4 @@
-package dev.tutti.cluster.gossip;
+package dev.tutti.cluster.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

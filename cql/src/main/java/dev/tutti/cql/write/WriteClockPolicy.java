@@ -1,0 +1,123 @@
+package dev.tutti.cql.write;
+
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.cql.execution.StatementAttempt;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.ErrorCode;
+import dev.tutti.cql.protocol.QueryOptions;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Judges the client's clock and the node's for a write, by the request's one {@link RequestTime}, before anything is
+ * sent. A timestamp from a fast clock would hide later writes, and one from a slow clock would lose to earlier ones, in
+ * both cases without an error. See journal/design/client-clocks.md.
+ *
+ * <p>The error is Invalid if the client is at fault. If this node may be, it is IsBootstrapping, which drivers retry on
+ * another node.
+ */
+public final class WriteClockPolicy {
+    private static final int MICROS_SCALE = 6;
+    private static final int MILLIS_SCALE = 3;
+
+    private WriteClockPolicy() {}
+
+    /**
+     * Throws if the request has a default timestamp that is ahead of its limit or, unless allowsLag, behind its limit.
+     * That timestamp shows the client's clock, so it is judged even if USING TIMESTAMP overrides it with a value that may
+     * come from the same clock.
+     */
+    public static void checkClientClock(StatementAttempt attempt, boolean allowsLag) {
+        long timestamp = attempt.getOptions().timestampMicros();
+        if (timestamp != QueryOptions.NO_TIMESTAMP) {
+            checkLead(attempt, timestamp, "The request's timestamp", "Synchronize the client's clock, as with NTP");
+            if (!allowsLag) {
+                checkLag(attempt, timestamp);
+            }
+        }
+    }
+
+    /**
+     * Throws unless a statement may write with the times of its USING clause.
+     *
+     * @param explicitTimestamp the value of USING TIMESTAMP, or {@link QueryOptions#NO_TIMESTAMP}
+     * @param hasTtl whether the statement derives an expiry time from the node's clock
+     */
+    static void checkStatementTimes(StatementAttempt attempt, long explicitTimestamp, boolean hasTtl) {
+        if (explicitTimestamp != QueryOptions.NO_TIMESTAMP) {
+            checkLead(attempt, explicitTimestamp, "USING TIMESTAMP", "Correct the clock that it came from");
+        } else if (attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
+            attempt.requireCertainTime("assign a timestamp to a write that has none");
+        }
+        if (hasTtl) {
+            attempt.requireCertainTime("assign the expiry time of a TTL");
+        }
+    }
+
+    private static void checkLead(StatementAttempt attempt, long timestamp, String subject, String remedy) {
+        RequestTime time = attempt.getTime();
+        Duration maxLead = attempt.getShard().getSettings().maxTimestampLead();
+        if (timestamp <= time.wallMicros() || timestamp - time.wallMicros() <= TimeUnit.MICROSECONDS.convert(maxLead)) {
+            return;
+        }
+        String skew = describeSkew(subject, timestamp, "ahead of", time.wallMicros(), "lead", maxLead);
+        refuseIfUncertain(time, skew);
+        // After a pause of this machine with its clocks, every correct timestamp is ahead. An ended attempt ignores the
+        // error.
+        attempt.retryUnlessClockIsConfirmed();
+        throw CqlException.invalid(
+                skew + " It would hide later writes. " + remedy + "; timestamps are microseconds since the Unix epoch");
+    }
+
+    private static void checkLag(StatementAttempt attempt, long timestamp) {
+        RequestTime time = attempt.getTime();
+        Duration maxLag = attempt.getShard().getSettings().maxTimestampLag();
+        // The time that the request has waited in this node is not the client's lag.
+        long arrivalMicros = time.toWallMicros(attempt.getContext().getArrivalNanos());
+        if (timestamp >= arrivalMicros - TimeUnit.MICROSECONDS.convert(maxLag)) {
+            return;
+        }
+        String skew = describeSkew("The request's timestamp", timestamp, "behind", arrivalMicros, "lag", maxLag);
+        refuseIfUncertain(time, skew);
+        if (attempt.getShard().getCluster().getTimeService().wasRecentlyPaused()) {
+            throw new CqlException(
+                    ErrorCode.IS_BOOTSTRAPPING,
+                    skew + " This node was paused, and the request may have waited that long; repeat the statement");
+        }
+        throw CqlException.invalid(skew + " It could lose to earlier writes. Synchronize the client's clock, as with"
+                + " NTP. To backdate a write, or to repeat one that was delayed that long, give its timestamp with"
+                + " USING TIMESTAMP");
+    }
+
+    private static void refuseIfUncertain(RequestTime time, String skew) {
+        if (time.isUncertain()) {
+            throw new CqlException(
+                    ErrorCode.IS_BOOTSTRAPPING,
+                    skew
+                            + " No peer has confirmed this node's clock recently, so either clock may be wrong; check both");
+        }
+    }
+
+    private static String describeSkew(
+            String subject, long timestamp, String relation, long wallMicros, String settingSuffix, Duration limit) {
+        // The difference of two longs may overflow.
+        BigDecimal skewMicros = BigDecimal.valueOf(timestamp)
+                .subtract(BigDecimal.valueOf(wallMicros))
+                .abs();
+        return subject + " " + timestamp + " is " + formatSeconds(skewMicros) + " " + relation
+                + " this node's clock, and"
+                + " cql.max_timestamp_" + settingSuffix + " is "
+                + formatSeconds(BigDecimal.valueOf(TimeUnit.MICROSECONDS.convert(limit)))
+                + ", so nothing was written.";
+    }
+
+    private static String formatSeconds(BigDecimal micros) {
+        return micros.movePointLeft(MICROS_SCALE)
+                        .setScale(MILLIS_SCALE, RoundingMode.UP)
+                        .stripTrailingZeros()
+                        .toPlainString()
+                + " s";
+    }
+}
