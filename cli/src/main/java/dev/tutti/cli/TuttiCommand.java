@@ -2,6 +2,7 @@ package dev.tutti.cli;
 
 import dev.tutti.bench.BenchCommand;
 import dev.tutti.cli.admin.CancelMoveCommand;
+import dev.tutti.cli.admin.ClearDataLossCommand;
 import dev.tutti.cli.admin.DecommissionCommand;
 import dev.tutti.cli.admin.MaintenanceCommand;
 import dev.tutti.cli.admin.NodeActionCommand;
@@ -52,6 +53,7 @@ public final class TuttiCommand {
             NodeActionCommand.Drain.class,
             DecommissionCommand.class,
             RemoveNodeCommand.class,
+            ClearDataLossCommand.class,
             CancelMoveCommand.class,
             SetRackCommand.class,
             SnapshotCommand.class,

@@ -2,8 +2,11 @@ package dev.tutti.cluster;
 
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
+import dev.tutti.cluster.admission.DataLossRecorder;
 import dev.tutti.cluster.admission.DepartureCompleter;
+import dev.tutti.cluster.admission.DirectoryCopyCheck;
 import dev.tutti.cluster.admission.ForeignClusterCheck;
+import dev.tutti.cluster.admission.MemberReporter;
 import dev.tutti.cluster.admission.NodeStartup;
 import dev.tutti.cluster.admission.RackCheck;
 import dev.tutti.cluster.admission.Relocator;
@@ -15,6 +18,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.AddressBook;
+import dev.tutti.cluster.log.DurableFile;
 import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
@@ -22,6 +26,7 @@ import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -79,6 +84,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
     private final BootstrapReportBatcher bootstrapReports;
+    private final DataLossRecorder dataLosses;
     private final RemovalGuard removals;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
     /** This node in the last epoch that contained it. */
@@ -87,7 +93,12 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private volatile boolean isInMinority;
 
     private ClusterMember(
-            EventLoop loop, Rpc rpc, ClusterSettings settings, NodeStartup.Result startup, DiskMarker marker) {
+            EventLoop loop,
+            Rpc rpc,
+            ClusterSettings settings,
+            NodeStartup.Result startup,
+            DiskMarker marker,
+            DurableFile dataLossFile) {
         localNode = startup.localNode();
         startKind = startup.startKind();
         isNewDisk = startup.isNewDisk();
@@ -136,7 +147,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         intentCoordinator =
                 new IntentCoordinator(context, proposer, broadcaster, epochApplications, lateWrites, gossiper, lease);
         bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher, livenessTable);
-        removals = new RemovalGuard(context, livenessTable, localNode.diskId());
+        dataLosses = new DataLossRecorder(context, dataLossFile);
+        removals = new RemovalGuard(context, livenessTable, proposer, dataLosses, localNode.diskId());
         maintenance = new AcceptorMaintenance(context, proposer, broadcaster, livenessTable);
         Consumer<ClusterMetadata> addressCheck = metadata -> {
             NodeInfo recorded = metadata.getNodeByDiskId(startup.candidate().diskId());
@@ -183,8 +195,14 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             Consumer<ClusterMember> relocationListener) {
         return new NodeStartup(controlLoop, rpc, fileSystem, directory, settings, shardCount)
                 .run(marker)
-                .thenCompose(startup -> new ClusterMember(controlLoop, rpc, settings, startup, marker)
-                        .startMember(settings, relocationListener));
+                .thenCompose(startup -> {
+                    var dataLossFile = new DurableFile(controlLoop, fileSystem, directory.resolve("data-loss"));
+                    return DirectoryCopyCheck.requireStoppedOriginal(
+                                    controlLoop, fileSystem, directory, startup, settings.confirmations())
+                            .thenCompose(
+                                    _ -> new ClusterMember(controlLoop, rpc, settings, startup, marker, dataLossFile)
+                                            .startMember(settings, relocationListener));
+                });
     }
 
     @Override
@@ -207,6 +225,14 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 context.loop());
     }
 
+    /**
+     * Makes {@code tutti status} warn of an override until {@code tutti clear-data-loss}, also across restarts and without a
+     * majority of the acceptors. Call it before the override takes effect. See {@link AcceptedDataLoss} for the parameters.
+     */
+    public CompletableFuture<AcceptedDataLoss> recordDataLoss(String command, String address, String affectedData) {
+        return Futures.callOn(context.loop(), () -> dataLosses.recordLoss(command, address, affectedData));
+    }
+
     /** Use it on the control loop. */
     public Rpc getControlRpc() {
         return context.rpc();
@@ -225,7 +251,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
-        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard);
+        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard, removals);
+        MemberReporter.start(context, proposer, removals, dataLosses);
         foreignClusterCheck.startSeedProbes();
         Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
@@ -387,9 +414,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     private CompletableFuture<ClusterMetadata> proposeGuarded(
             MetadataChange change, Consumer<ClusterMetadata> precondition) {
-        return change instanceof RingChange.RemoveNode(var nodeId)
-                ? removals.createPrecondition(nodeId)
-                        .thenCompose(hasHolders -> proposer.propose(change, precondition.andThen(hasHolders)))
+        return change instanceof RingChange.RemoveNode removal
+                ? removals.proposeRemoval(removal, precondition)
                 : proposer.propose(change, precondition);
     }
 
@@ -469,7 +495,9 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public CompletableFuture<MembershipStatus> getStatus() {
-        return CompletableFuture.supplyAsync(() -> MembershipStatus.collect(this, acceptor.isFenced()), context.loop());
+        return CompletableFuture.supplyAsync(
+                () -> MembershipStatus.collect(this, acceptor.isFenced(), dataLosses.listPendingLosses()),
+                context.loop());
     }
 
     @Override

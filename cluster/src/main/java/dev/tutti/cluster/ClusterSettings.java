@@ -31,7 +31,8 @@ public record ClusterSettings(
         Duration probeInterval,
         Duration maxClockOffset,
         int maxProtocolVersion,
-        boolean trustsTimedDiskProofs) {
+        boolean trustsTimedDiskProofs,
+        OperatorConfirmations confirmations) {
     public static final int MAX_RANGE_COUNT = 1 << 16;
 
     public static final ClusterSettings DEFAULT = new ClusterSettings(
@@ -45,7 +46,8 @@ public record ClusterSettings(
             Duration.ofSeconds(1),
             Duration.ofSeconds(1),
             ProtocolVersions.SUPPORTED.newest(),
-            false);
+            false,
+            OperatorConfirmations.NONE);
 
     public ClusterSettings {
         if (Integer.bitCount(rangeCount) != 1 || rangeCount < 2 || rangeCount > MAX_RANGE_COUNT) {
@@ -72,7 +74,8 @@ public record ClusterSettings(
                 probeInterval,
                 maxClockOffset,
                 maxProtocolVersion,
-                trustsTimedDiskProofs);
+                trustsTimedDiskProofs,
+                confirmations);
     }
 
     public ClusterSettings withTimedDiskProofs(boolean newTrustsTimedDiskProofs) {
@@ -87,7 +90,8 @@ public record ClusterSettings(
                 probeInterval,
                 maxClockOffset,
                 maxProtocolVersion,
-                newTrustsTimedDiskProofs);
+                newTrustsTimedDiskProofs,
+                confirmations);
     }
 
     public ClusterSettings withMaxProtocolVersion(int newMaxProtocolVersion) {
@@ -102,6 +106,23 @@ public record ClusterSettings(
                 probeInterval,
                 maxClockOffset,
                 newMaxProtocolVersion,
-                trustsTimedDiskProofs);
+                trustsTimedDiskProofs,
+                confirmations);
+    }
+
+    public ClusterSettings withConfirmations(OperatorConfirmations newConfirmations) {
+        return new ClusterSettings(
+                clusterName,
+                dataCenter,
+                rack,
+                seeds,
+                replacedAddress,
+                rangeCount,
+                minGraceSeconds,
+                probeInterval,
+                maxClockOffset,
+                maxProtocolVersion,
+                trustsTimedDiskProofs,
+                newConfirmations);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.cluster;
 
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.NodeState;
@@ -17,6 +18,7 @@ import java.util.UUID;
  * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
  * @param movingRangeCount the number of (keyspace, range) pairs that are moving
+ * @param pendingDataLosses those accepted through this node that the metadata does not record yet
  */
 public record MembershipStatus(
         String clusterName,
@@ -29,7 +31,8 @@ public record MembershipStatus(
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
-        List<Member> members) {
+        List<Member> members,
+        List<AcceptedDataLoss> pendingDataLosses) {
 
     /**
      * @param ownership the fraction of the ring of which the node holds a copy, in the keyspace where it is largest
@@ -46,7 +49,8 @@ public record MembershipStatus(
             double ownership,
             int pendingBootstrapRangeCount) {}
 
-    static MembershipStatus collect(ClusterService cluster, boolean isAcceptorFenced) {
+    static MembershipStatus collect(
+            ClusterService cluster, boolean isAcceptorFenced, List<AcceptedDataLoss> pendingDataLosses) {
         ClusterMetadata metadata = cluster.getMetadata();
         int nodeIdLimit = metadata.getCheckpoint().topology().nextNodeId();
         var maxOwnedCounts = new int[nodeIdLimit];
@@ -84,6 +88,7 @@ public record MembershipStatus(
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),
-                members);
+                members,
+                pendingDataLosses);
     }
 }

@@ -39,6 +39,7 @@ final class TestCluster {
         String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
         boolean trustsTimedDiskProofs;
+        OperatorConfirmations confirmations = new OperatorConfirmations(true, false);
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();
         ClusterMember relocatingMember;
@@ -68,7 +69,8 @@ final class TestCluster {
                     second,
                     second,
                     protocolVersion,
-                    trustsTimedDiskProofs);
+                    trustsTimedDiskProofs,
+                    confirmations);
             var fileSystem = process.getFileSystem();
             startup = Futures.callOn(
                             loop,
@@ -220,7 +222,7 @@ final class TestCluster {
         var ranges = new BitSet();
         ranges.set(0, metadata.getRangeCount());
         return metadata.getKeyspaces().stream()
-                .map(keyspace -> new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray()))
+                .map(keyspace -> new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray(), new byte[0]))
                 .toList();
     }
 

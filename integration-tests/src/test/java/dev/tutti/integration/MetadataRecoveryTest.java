@@ -25,11 +25,9 @@ class MetadataRecoveryTest {
             table.assertRows(1, ConsistencyLevel.ONE);
 
             cluster.runCommand(1, "recover-metadata").assertSuccess("Now replace the lost nodes");
-            cluster.runCommand(1, "remove-node", cluster.getNode(2).getAddress())
-                    .assertFailure("is below requiredCount=2", "--replace");
-            cluster.getNode(2).launch("--replace");
-            cluster.getNode(3).launch("--replace");
-            cluster.waitUntilHealthy(3);
+            cluster.runCommand(1, "remove-node", cluster.getNode(2).getAddress(), "--node-is-stopped")
+                    .assertFailure("could lose acknowledged writes", "--replace");
+            replaceTwoOfThreeNodes(cluster);
 
             cluster.runCql("ALTER TABLE test.pairs ADD note text").assertSuccess();
             cluster.assertConvergence();
@@ -52,12 +50,24 @@ class MetadataRecoveryTest {
             cluster.runCommand(1, "trust-disk").assertSuccess("its data is not trusted yet");
             cluster.runCommand(1, "recover-metadata").assertSuccess();
 
-            for (int number : new int[] {2, 3}) {
-                cluster.eraseDisk(number);
-                cluster.getNode(number).launch("--replace");
-            }
-            cluster.waitUntilHealthy(3);
+            cluster.eraseDisk(2);
+            cluster.eraseDisk(3);
+            replaceTwoOfThreeNodes(cluster);
             table.assertRows(2, ConsistencyLevel.QUORUM);
         }
+    }
+
+    /** The second replacement gives up the writes that only the two lost disks had. */
+    private static void replaceTwoOfThreeNodes(TestCluster cluster) throws Exception {
+        cluster.getNode(2).launch("--replace", "--accept-data-loss");
+        cluster.getNode(3).launch("--replace", "--accept-data-loss");
+        TestCluster.awaitCondition("the record of the data loss")
+                .untilAsserted(() -> cluster.runCommand(1, "status")
+                        .assertSuccess("data loss was accepted", "4096 ranges of keyspace test (0-4095)"));
+        TestCluster.awaitCondition("the end of the warning").untilAsserted(() -> {
+            cluster.runCommand(1, "clear-data-loss").assertSuccess();
+            assertThat(cluster.getStatus().warnings()).isEmpty();
+        });
+        cluster.waitUntilHealthy(3);
     }
 }

@@ -12,12 +12,12 @@ class NodeRemovalTest {
             var table = new KeyValueTable(cluster);
             table.writeRows(0, 1000, "first");
             String address4 = cluster.getNode(4).getAddress();
-            cluster.runCommand(1, "remove-node", address4).assertFailure("decommission");
+            cluster.runCommand(1, "remove-node", address4, "--node-is-stopped").assertFailure("decommission");
 
             cluster.killNodes(4);
             cluster.waitUntilDown(4);
             table.deleteRows(0, 100);
-            cluster.runCommand(1, "remove-node", address4).assertSuccess("has left");
+            cluster.runCommand(1, "remove-node", address4, "--node-is-stopped").assertSuccess("has left");
             cluster.getNode(4).launch();
             cluster.waitForExit(4);
             assertThat(cluster.readLog(4)).contains("removed");
@@ -25,7 +25,7 @@ class NodeRemovalTest {
             cluster.killNodes(3);
             cluster.waitUntilDown(3);
             cluster.extendLayout(6);
-            cluster.getNode(6).launch("--replace-address=" + cluster.getNode(3).getAddress());
+            cluster.getNode(6).launch("--replace-address=" + cluster.getNode(3).getAddress(), "--node-is-stopped");
             cluster.startNodes(6);
             cluster.waitUntilHealthy(4);
 

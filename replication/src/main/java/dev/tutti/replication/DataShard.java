@@ -62,7 +62,12 @@ record DataShard(ShardContext context, Coordinator coordinator) {
                     .filter(range -> keyspace.replicaSets().get(range).isCurrent(nodeId)
                             && context.convergence().getReadReadiness(keyspace.id(), range) != ReadReadiness.NOT_READY)
                     .forEach(ranges::set);
-            held.add(new HeldRanges(keyspace.id(), metadata.getEpoch(), ranges.toByteArray()));
+            var rebuildingRanges = new BitSet();
+            IntStream.range(0, metadata.getRangeCount())
+                    .filter(range -> context.convergence().isRebuilding(keyspace.id(), range))
+                    .forEach(rebuildingRanges::set);
+            held.add(new HeldRanges(
+                    keyspace.id(), metadata.getEpoch(), ranges.toByteArray(), rebuildingRanges.toByteArray()));
         }
         return held;
     }

@@ -1,6 +1,7 @@
 package dev.tutti.simulator;
 
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.request.RequestSettings;
@@ -118,7 +119,8 @@ public final class Layouts {
                 probeInterval,
                 MAX_CLOCK_OFFSET,
                 ClusterSettings.DEFAULT.maxProtocolVersion(),
-                defaults.trustsTimedDiskProofs());
+                defaults.trustsTimedDiskProofs(),
+                new OperatorConfirmations(true, false));
     }
 
     /** Returns one of the sizes, in bytes. */

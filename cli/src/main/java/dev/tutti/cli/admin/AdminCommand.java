@@ -40,7 +40,7 @@ public abstract class AdminCommand extends Subcommand {
         }
     }
 
-    protected final String getHost() {
+    protected String getHost() {
         return connection.getHost();
     }
 

@@ -11,13 +11,18 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** Removes live nodes. */
-@Command(name = "decommission", description = "Move the ranges of the live node at --host to the others, and stop it.")
+@Command(name = "decommission", description = "Move the ranges of live nodes to the others, and stop them.")
 public final class DecommissionCommand extends DepartureCommand {
     @Parameters(
             paramLabel = "NODE",
             description =
-                    "All nodes that leave together, so that none receives ranges first. --host must be one of them.")
+                    "All nodes that leave together, so that none receives ranges first. The default is --host, which otherwise must be one of them.")
     List<String> hosts = List.of();
+
+    @Override
+    protected String getHost() {
+        return hosts.isEmpty() || hasOption("--host") ? super.getHost() : hosts.getFirst();
+    }
 
     @Override
     List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) {
@@ -33,8 +38,7 @@ public final class DecommissionCommand extends DepartureCommand {
         // Earlier releases removed --host too, so neither removing nor keeping it is what every caller expects.
         if (!addresses.contains(status.reportingAddress())) {
             throw new CommandException("--host=" + status.reportingAddress() + " is not among the nodes " + addresses
-                    + ", so no node leaves. List it too if it should leave, or else use --host="
-                    + addresses.getFirst());
+                    + ", so no node leaves. List it too if it should leave, or else omit --host");
         }
         client.call(AdminEndpoint.DECOMMISSION_NODES, new AdminEndpoint.AddressesRequest(addresses));
         return addresses;

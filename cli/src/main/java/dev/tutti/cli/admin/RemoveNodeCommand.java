@@ -1,6 +1,7 @@
 package dev.tutti.cli.admin;
 
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ClusterStatus;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Removes a dead node. */
@@ -24,6 +26,16 @@ public final class RemoveNodeCommand extends DepartureCommand {
     @Parameters(paramLabel = "NODE", description = "The dead node's address. --host is any live node.")
     String deadHost = "";
 
+    @Option(
+            names = "--node-is-stopped",
+            description = "Required. Confirm that the node's process is stopped, and not only cut off.")
+    boolean isNodeStopped;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "Proceed even if the remaining replicas may lack writes acknowledged at QUORUM.")
+    boolean acceptsDataLoss;
+
     @Override
     List<String> startDepartures(AdminClient client, Supplier<ClusterStatus> getStatus) throws IOException {
         String address = NodeOptions.resolveAddress("NODE", deadHost);
@@ -31,7 +43,12 @@ public final class RemoveNodeCommand extends DepartureCommand {
         if (node.isPresent()) {
             requireNotServing(node.get());
         }
-        client.call(AdminEndpoint.REMOVE_NODE, new AdminEndpoint.AddressRequest(address));
+        if (!isNodeStopped) {
+            throw new CommandException(OperatorConfirmations.describeMissingStopConfirmation(address));
+        }
+        client.call(AdminEndpoint.REMOVE_NODE, new AdminEndpoint.RemovalRequest(address, true, acceptsDataLoss))
+                .dataLossWarnings()
+                .forEach(warning -> getErrorOutput().println("Warning: " + warning));
         return List.of(address);
     }
 
@@ -53,7 +70,7 @@ public final class RemoveNodeCommand extends DepartureCommand {
                         node.isUp()
                                 ? node.address() + " is not down; use decommission"
                                 : node.address() + " is cut off from the other nodes, but still serves clients, and"
-                                        + " the writes that it acknowledges would be lost. Reconnect it, or stop it and repeat the command");
+                                        + " would answer them from outdated data. Reconnect it, or stop it and repeat the command");
             }
         }
     }

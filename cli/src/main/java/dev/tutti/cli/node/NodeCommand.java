@@ -84,14 +84,31 @@ public final class NodeCommand extends Subcommand {
             names = "--replace-address",
             order = 8,
             paramLabel = "ADDRESS",
-            description = "Like --replace, for a dead node that had another address.")
+            description = "Like --replace, for a dead node that had another address. Needs --node-is-stopped.")
     void setReplaceAddress(String address) {
         overrides.put("replace_address", address);
     }
 
     @Option(
-            names = "--insecure",
+            names = "--node-is-stopped",
             order = 9,
+            description =
+                    "Confirm that the node at --replace-address, or the original of a copied directory, is stopped.")
+    void setNodeStopped(boolean isStopped) {
+        overrides.put("node_is_stopped", Boolean.toString(isStopped));
+    }
+
+    @Option(
+            names = "--accept-data-loss",
+            order = 10,
+            description = "Replace the node even if that may lose writes acknowledged at QUORUM.")
+    void setDataLossAccepted(boolean isAccepted) {
+        overrides.put("accept_data_loss", Boolean.toString(isAccepted));
+    }
+
+    @Option(
+            names = "--insecure",
+            order = 11,
             description = "Allow a listen address beyond loopback without credentials.")
     void setInsecure(boolean insecure) {
         overrides.put("insecure", Boolean.toString(insecure));

@@ -14,6 +14,10 @@ public abstract class Subcommand implements Callable<Integer> {
     /** Writes results to {@code output}, which is standard output. */
     protected abstract void run(PrintWriter output) throws Exception;
 
+    protected final boolean hasOption(String name) {
+        return spec.commandLine().getParseResult().hasMatchedOption(name);
+    }
+
     protected final PrintWriter getErrorOutput() {
         return spec.commandLine().getErr();
     }

@@ -33,7 +33,7 @@ class RemoveNodeCommandTest {
     private boolean isUpInStatus;
     private boolean isAddressReused;
     private boolean hasNodeOtherPassword;
-    private boolean reportsHostId = true;
+    private boolean isNodeStopped = true;
 
     @Test
     void removesNodeWhoseAddressBelongsToAnotherCluster() throws IOException {
@@ -78,17 +78,16 @@ class RemoveNodeCommandTest {
     }
 
     @Test
-    void refusesServingNodeThatReportsNoHostId() throws IOException {
-        reportsHostId = false;
+    void refusesWithoutConfirmationThatNodeIsStopped() throws IOException {
+        isNodeStopped = false;
 
-        assertThat(runCommand(HttpURLConnection.HTTP_OK)).isOne();
-        assertThat(output.toString()).contains(ADDRESS, "still serves clients");
+        assertThat(runCommand(HttpURLConnection.HTTP_UNAVAILABLE)).isOne();
+        assertThat(output.toString()).contains(ADDRESS, "--node-is-stopped");
+        assertThat(requestedPaths).doesNotContain(AdminEndpoint.REMOVE_NODE.path());
     }
 
     private Map<String, Object> createReadiness() {
-        return reportsHostId
-                ? Map.of("state", "SERVING", "hostId", new UUID(0, isAddressReused ? 2 : 1))
-                : Map.of("state", "SERVING");
+        return Map.of("state", "SERVING", "hostId", new UUID(0, isAddressReused ? 2 : 1));
     }
 
     private int runCommand(int readinessCode) throws IOException {
@@ -112,6 +111,7 @@ class RemoveNodeCommandTest {
         try {
             String[] arguments = {
                 "remove-node",
+                "--node-is-stopped=" + isNodeStopped,
                 "--no-wait",
                 "--host=" + ADDRESS,
                 "--port=" + server.getAddress().getPort(),

@@ -18,7 +18,8 @@ final class AdmissionProtocol {
             String dataCenter,
             Candidate candidate,
             @Nullable String replacedAddress,
-            @Nullable UUID formerClusterId) {
+            @Nullable UUID formerClusterId,
+            boolean acceptsDataLoss) {
         AdmissionRequest {
             requireNonNull(candidate, "candidate");
         }

@@ -9,13 +9,16 @@ import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A member's side of joining: proposes candidates, many per epoch. Confined to the control loop. */
 public final class AdmissionService {
@@ -30,17 +33,29 @@ public final class AdmissionService {
     private final Proposer proposer;
     private final Acceptor acceptor;
     private final SoleAcceptorGuard guard;
+    private final RemovalGuard removals;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    private AdmissionService(MemberContext context, Proposer proposer, Acceptor acceptor, SoleAcceptorGuard guard) {
+    private AdmissionService(
+            MemberContext context,
+            Proposer proposer,
+            Acceptor acceptor,
+            SoleAcceptorGuard guard,
+            RemovalGuard removals) {
         this.context = context;
         this.proposer = proposer;
         this.acceptor = acceptor;
         this.guard = guard;
+        this.removals = removals;
     }
 
-    public static void register(MemberContext context, Proposer proposer, Acceptor acceptor, SoleAcceptorGuard guard) {
-        var service = new AdmissionService(context, proposer, acceptor, guard);
+    public static void register(
+            MemberContext context,
+            Proposer proposer,
+            Acceptor acceptor,
+            SoleAcceptorGuard guard,
+            RemovalGuard removals) {
+        var service = new AdmissionService(context, proposer, acceptor, guard, removals);
         context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
     }
 
@@ -69,8 +84,26 @@ public final class AdmissionService {
         if (replaced == null) {
             return refuseUnknownAddress(request.replacedAddress());
         }
-        var replacement = new RingChange.Replace(replaced.diskId(), request.candidate());
-        return createResponse(confirmCandidate(request.candidate()).thenCompose(_ -> proposer.propose(replacement)));
+        return createResponse(confirmCandidate(request.candidate())
+                .thenCompose(_ -> removals.proposeReplacement(
+                        replaced,
+                        request.candidate(),
+                        request.acceptsDataLoss(),
+                        createCertificateCheck(request.candidate()))));
+    }
+
+    /** Call it after {@link #confirmCandidate}, whose connection has shown the candidate's certificate. */
+    private Consumer<ClusterMetadata> createCertificateCheck(Candidate candidate) {
+        Optional<String> fingerprint = context.rpc().findCertificateFingerprint(candidate.address());
+        return base -> {
+            if (fingerprint.isPresent() && MemberHistory.of(base).isOfFormerMember(fingerprint.get(), base)) {
+                throw new ChangeFailedException(
+                        ChangeFailedException.Reason.INVALID,
+                        "its certificate, with SHA-256 fingerprint " + fingerprint.get()
+                                + ", belongs to a node that has left the cluster. Issue a new one with `tutti init --hosts "
+                                + candidate.address() + "`, and copy its node.pem to this node");
+            }
+        };
     }
 
     /** By a stale epoch, the disk would discard the ranges that it has gained since, or count as no member's. */
@@ -91,7 +124,8 @@ public final class AdmissionService {
         return createResponse(confirmCandidate(candidate)
                 .thenCompose(_ -> waitForBatch())
                 .thenCompose(_ -> proposer.propose(
-                        new RingChange.Join(candidate), base -> requireNoDeparture(base, firstNodeId))));
+                        new RingChange.Join(candidate),
+                        createCertificateCheck(candidate).andThen(base -> requireNoDeparture(base, firstNodeId)))));
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.MembershipException;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
 import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
@@ -64,7 +65,12 @@ final class SeedClient {
         this.settings = settings;
         this.evidence = evidence;
         request = new AdmissionRequest(
-                settings.clusterName(), settings.dataCenter(), candidate, settings.replacedAddress(), formerClusterId);
+                settings.clusterName(),
+                settings.dataCenter(),
+                candidate,
+                settings.replacedAddress(),
+                formerClusterId,
+                settings.confirmations().acceptsDataLoss());
         otherSeeds = new ArrayList<>(settings.seeds());
         otherSeeds.removeIf(candidate.address()::equals);
         Collections.shuffle(otherSeeds, loop.getRandom());
@@ -76,6 +82,14 @@ final class SeedClient {
         if (otherSeeds.isEmpty() && !isNewNode()) {
             return CompletableFuture.failedFuture(new MembershipException(
                     "the node has no metadata and must get it from a member; name another node in --seeds"));
+        }
+        String replacedAddress = request.replacedAddress();
+        if (replacedAddress != null
+                && request.formerClusterId() == null
+                && !replacedAddress.equals(request.candidate().address())
+                && !settings.confirmations().isNodeStopped()) {
+            return CompletableFuture.failedFuture(
+                    new MembershipException(OperatorConfirmations.describeMissingStopConfirmation(replacedAddress)));
         }
         Verdict ownVerdict = isNewNode() ? Verdict.EMPTY : Verdict.RETRY;
         rpc.register(

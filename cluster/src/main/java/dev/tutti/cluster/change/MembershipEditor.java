@@ -11,10 +11,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tutti.cluster.change.RingChange.BootstrappedRange;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -42,10 +44,30 @@ final class MembershipEditor {
             case RingChange.Relocate(var candidates) -> relocateNodes(candidates);
             case RingChange.SetRack(var nodeId, var rack) -> setRack(requireNode(nodeId), rack);
             case RingChange.Decommission(var nodeId) -> decommissionNode(requireNode(nodeId));
-            case RingChange.RemoveNode(var nodeId) -> removeNode(requireNode(nodeId));
+            case RingChange.RemoveNode(var nodeId, var acceptsDataLoss) ->
+                removeNode(requireNode(nodeId), acceptsDataLoss);
             case RingChange.CancelMove(var nodeId) -> cancelMove(requireNode(nodeId));
             case RingChange.ReportBootstrapped(var nodeId, var ranges) -> recordBootstraps(nodeId, ranges);
             case RingChange.RefreshAcceptors _ -> {}
+            case RingChange.ReportRebuilt(var diskId) -> setHistory(builder.history.withRebuiltDisk(diskId));
+            case RingChange.RecordCertificate(var certificate) ->
+                setHistory(builder.history.withCertificate(certificate));
+            case RingChange.RecordDataLoss(var loss) -> setHistory(builder.history.withDataLoss(loss));
+            case RingChange.ClearDataLosses _ -> setHistory(builder.history.withoutDataLosses());
+        }
+    }
+
+    private void setHistory(MemberHistory history) {
+        require(
+                builder.isEnabled(ClusterFeature.MEMBER_HISTORY),
+                INVALID,
+                "a member runs an earlier release; finish the upgrade first");
+        builder.history = history;
+    }
+
+    private void recordDeadDisk(NodeInfo node) {
+        if (builder.isEnabled(ClusterFeature.MEMBER_HISTORY)) {
+            builder.history = builder.history.withDeadDisk(node.diskId());
         }
     }
 
@@ -88,6 +110,7 @@ final class MembershipEditor {
             requireUnusedAddress(candidate.address());
             require(builder.isDown(old), UNAVAILABLE, describe(old) + " must be down before it is replaced");
         }
+        recordDeadDisk(old);
         admit(candidate, old.id(), old.hostId(), old.state(), true, old.isMoveCancelled());
         // The new versions fence the old process and every coordinator that still counts it as a replica.
         builder.keyspaces.replaceAll((_, keyspace) -> keyspace.withReplicaSets(keyspace.replicaSets()
@@ -180,11 +203,16 @@ final class MembershipEditor {
         builder.nodes.put(node.id(), node.withState(NodeState.LEAVING));
     }
 
-    private void removeNode(NodeInfo node) {
+    private void removeNode(NodeInfo node, boolean acceptsDataLoss) {
         if (node.state() != NodeState.REMOVING) {
             require(builder.isDown(node), INVALID, describe(node) + " is not down; use decommission");
             requireEnoughNodesWithout(node);
-            builder.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace));
+            require(
+                    !acceptsDataLoss || builder.isEnabled(ClusterFeature.MEMBER_HISTORY),
+                    INVALID,
+                    "remove-node cannot use --accept-data-loss while a member runs an earlier release; finish the upgrade, or replace the node");
+            builder.keyspaces.values().forEach(keyspace -> requireSourcesWithout(node, keyspace, acceptsDataLoss));
+            recordDeadDisk(node);
             builder.nodes.put(node.id(), node.withState(NodeState.REMOVING));
         }
     }
@@ -223,20 +251,21 @@ final class MembershipEditor {
         }
     }
 
-    private void requireSourcesWithout(NodeInfo removed, KeyspaceMetadata keyspace) {
+    private void requireSourcesWithout(NodeInfo removed, KeyspaceMetadata keyspace, boolean acceptsDataLoss) {
         for (ReplicaSet replicas : keyspace.replicaSets().streamValues().toList()) {
             if (replicas.isCurrent(removed.id())) {
                 long liveCount = Arrays.stream(replicas.current())
                         .mapToObj(this::requireNode)
                         .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                         .count();
+                int requiredCount = acceptsDataLoss ? 1 : replicas.getIntersectionCount();
                 require(
-                        liveCount >= replicas.getIntersectionCount(),
+                        liveCount >= requiredCount,
                         UNSAFE,
                         "removing " + describe(removed) + " could lose acknowledged writes of keyspace "
                                 + keyspace.name() + ": of replicas " + Arrays.toString(replicas.current())
                                 + ", liveCount=" + liveCount + " is below requiredCount="
-                                + replicas.getIntersectionCount() + "; start the other replicas, or use --replace");
+                                + requiredCount + "; start the other replicas, or use --replace");
             }
         }
     }

@@ -3,6 +3,7 @@ package dev.tutti.cluster.change;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.MetadataCheckpoint;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.PendingChange;
@@ -17,6 +18,7 @@ import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -45,6 +47,7 @@ final class MetadataBuilder {
     final List<PendingChange> pendingChanges;
     final List<Truncation> recentTruncations;
     final List<ChangeIntent> intents;
+    MemberHistory history;
     List<Integer> acceptorIds;
     RangeTable<int[]> targetRing;
     RangeTable<int[]> settledRing;
@@ -70,6 +73,7 @@ final class MetadataBuilder {
         pendingChanges = new ArrayList<>(base.schema().pendingChanges());
         recentTruncations = new ArrayList<>(base.schema().recentTruncations());
         intents = new ArrayList<>(base.schema().intents());
+        history = Objects.requireNonNullElse(base.history(), MemberHistory.EMPTY);
         acceptorIds = base.topology().acceptorIds();
         targetRing = base.topology().targetRing();
         settledRing = base.topology().settledRing();
@@ -132,7 +136,8 @@ final class MetadataBuilder {
                         List.copyOf(pendingChanges),
                         List.copyOf(recentTruncations),
                         List.copyOf(intents)),
-                List.copyOf(roles.values()));
+                List.copyOf(roles.values()),
+                history.equals(MemberHistory.EMPTY) ? null : history);
     }
 
     static void require(boolean condition, ChangeFailedException.Reason reason, String message) {

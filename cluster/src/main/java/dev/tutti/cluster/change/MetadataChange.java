@@ -40,6 +40,10 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.SetRack.class),
     @JsonSubTypes.Type(RingChange.Decommission.class),
     @JsonSubTypes.Type(RingChange.RemoveNode.class),
+    @JsonSubTypes.Type(RingChange.ReportRebuilt.class),
+    @JsonSubTypes.Type(RingChange.RecordCertificate.class),
+    @JsonSubTypes.Type(RingChange.RecordDataLoss.class),
+    @JsonSubTypes.Type(RingChange.ClearDataLosses.class),
     @JsonSubTypes.Type(RingChange.CancelMove.class),
     @JsonSubTypes.Type(RingChange.ReportBootstrapped.class),
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)

@@ -32,7 +32,8 @@ public final class MetadataEditor {
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
                 new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of()),
-                List.of());
+                List.of(),
+                null);
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
     }
 

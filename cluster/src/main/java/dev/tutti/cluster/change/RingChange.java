@@ -3,6 +3,8 @@ package dev.tutti.cluster.change;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.version.ProtocolVersions;
 import java.util.List;
 
@@ -51,8 +53,16 @@ public sealed interface RingChange extends MetadataChange {
     /** Moves a live node's ranges to the others, after which it stops. */
     record Decommission(int nodeId) implements RingChange {}
 
-    /** Declares a node dead for good, and rebuilds its ranges from the other replicas. It cannot be cancelled. */
-    record RemoveNode(int nodeId) implements RingChange {}
+    /**
+     * Declares a node dead for good, and rebuilds its ranges from the other replicas. It cannot be cancelled.
+     *
+     * @param acceptsDataLoss whether one live replica per range suffices, which may lack writes acknowledged at QUORUM
+     */
+    record RemoveNode(int nodeId, boolean acceptsDataLoss) implements RingChange {
+        public RemoveNode(int nodeId) {
+            this(nodeId, false);
+        }
+    }
 
     /** Reverses a decommission, or turns a join into one. Repeating it has no effect. */
     record CancelMove(int nodeId) implements RingChange {}
@@ -63,4 +73,14 @@ public sealed interface RingChange extends MetadataChange {
 
     /** Does nothing but start an epoch, each of which replaces the acceptors that are down. */
     record RefreshAcceptors() implements RingChange {}
+
+    /** Reports that a replacement has rebuilt all ranges that it took over. */
+    record ReportRebuilt(long diskId) implements RingChange {}
+
+    record RecordCertificate(MemberHistory.Certificate certificate) implements RingChange {}
+
+    record RecordDataLoss(AcceptedDataLoss loss) implements RingChange {}
+
+    /** Ends the warnings of all data loss that is recorded so far. */
+    record ClearDataLosses() implements RingChange {}
 }

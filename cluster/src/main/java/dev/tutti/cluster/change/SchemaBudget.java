@@ -94,7 +94,7 @@ public final class SchemaBudget {
             case SchemaChange.AddColumns _, TypeChange.CreateType _, TypeChange.AddField _, TypeChange.RenameFields _ ->
                 applyDefinition(editor, change);
             case RingChange.Decommission(var nodeId) -> applyDeparture(editor, change, nodeId);
-            case RingChange.RemoveNode(var nodeId) -> applyDeparture(editor, change, nodeId);
+            case RingChange.RemoveNode(var nodeId, var _) -> applyDeparture(editor, change, nodeId);
             default -> editor.applyChange(change);
         }
     }

@@ -90,7 +90,7 @@ final class ProposalQueue {
     List<Integer> getLostNodeIds(ClusterMetadata base) {
         return waiting.stream()
                 .flatMap(proposal -> switch (proposal.change) {
-                    case RingChange.RemoveNode(var nodeId) -> Stream.of(nodeId);
+                    case RingChange.RemoveNode(var nodeId, var _) -> Stream.of(nodeId);
                     case RingChange.Replace replacement ->
                         Stream.ofNullable(base.getNodeByDiskId(replacement.replacedDiskId()))
                                 .map(NodeInfo::id);
@@ -145,7 +145,7 @@ final class ProposalQueue {
         return offered.stream()
                 .flatMap(proposal -> switch (proposal.change) {
                     case RingChange.Decommission(var nodeId) -> Stream.of(nodeId);
-                    case RingChange.RemoveNode(var nodeId) -> Stream.of(nodeId);
+                    case RingChange.RemoveNode(var nodeId, var _) -> Stream.of(nodeId);
                     default -> Stream.<Integer>empty();
                 })
                 .toList();

@@ -9,11 +9,8 @@ public enum ClusterFeature {
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 
-    /** A removed node hands over its writes, and its certificate is recorded. */
-    SAFE_REMOVAL(5),
-
-    /** The metadata records each data loss that an operator has accepted. */
-    DATA_LOSS_RECORDS(5),
+    /** The metadata has a {@link dev.tutti.cluster.metadata.MemberHistory}, and a removal can accept data loss. */
+    MEMBER_HISTORY(5),
 
     /** A sole acceptor announces the growth of the acceptor set before it gives up that role. */
     ANNOUNCED_ACCEPTOR_GROWTH(5);

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,11 @@ public final class Rpc {
 
     public Endpoint getLocalEndpoint() {
         return transport.getLocalEndpoint();
+    }
+
+    /** See {@link Transport#findCertificateFingerprint}. */
+    public Optional<String> findCertificateFingerprint(String address) {
+        return transport.findCertificateFingerprint(address);
     }
 
     public <Q, R> void register(RpcMethod<Q, R> method, Handler<Q, R> handler) {

@@ -2,6 +2,7 @@ package dev.tutti.core.runtime;
 
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -37,4 +38,12 @@ public interface Transport {
      * messages are unlikely. A silent failure is reported late or never.
      */
     void addDisconnectListener(Consumer<Endpoint> listener);
+
+    /**
+     * Returns the SHA-256 hash, in hexadecimal, of the certificate that address has last presented in a handshake, or that this
+     * node uses if address is its own. Empty without internode TLS.
+     */
+    default Optional<String> findCertificateFingerprint(String address) {
+        return Optional.empty();
+    }
 }

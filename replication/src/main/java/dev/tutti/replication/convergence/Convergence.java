@@ -55,6 +55,9 @@ public interface Convergence {
      */
     boolean canAdmitWrites(int keyspaceId, int range);
 
+    /** Returns whether this shard replicates the range, has lost its data, and has yet to get it back. */
+    boolean isRebuilding(int keyspaceId, int range);
+
     /** Call this before serving a request from address. A node that is reachable must check a restarted disk first. */
     void recordContact(String address);
 

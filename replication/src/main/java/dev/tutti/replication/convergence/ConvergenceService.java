@@ -216,6 +216,12 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
+    public boolean isRebuilding(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && replica.getPhase() == Phase.REBUILDING;
+    }
+
+    @Override
     public boolean canAdmitWrites(int keyspaceId, int range) {
         if (isReady(keyspaceId, range)) {
             return true;

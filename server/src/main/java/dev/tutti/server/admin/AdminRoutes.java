@@ -4,7 +4,10 @@ import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
@@ -95,7 +98,9 @@ final class AdminRoutes {
                 createCommand(
                         AdminEndpoint.DECOMMISSION_NODES,
                         request -> proposeForNodes(request.addresses(), RingChange.Decommission::new)),
-                createCommand(AdminEndpoint.REMOVE_NODE, request -> proposeRemoval(request.address())),
+                createLoggedRoute(AdminEndpoint.REMOVE_NODE, this::proposeRemoval),
+                createCommand(
+                        AdminEndpoint.CLEAR_DATA_LOSS, _ -> getCluster().propose(new RingChange.ClearDataLosses())),
                 createCommand(
                         AdminEndpoint.CANCEL_MOVE,
                         request -> proposeForNodes(List.of(request.address()), RingChange.CancelMove::new)),
@@ -216,9 +221,23 @@ final class AdminRoutes {
                 });
     }
 
-    private CompletableFuture<?> proposeRemoval(String host) {
+    private CompletableFuture<AdminEndpoint.DataLossResult> proposeRemoval(AdminEndpoint.RemovalRequest request) {
         ClusterService cluster = target.getClusterForRemoval();
-        return cluster.propose(new RingChange.RemoveNode(findNodeId(cluster, host)));
+        String address = NodeOptions.resolveAddress("address", request.address());
+        int nodeId = findNodeId(cluster, address);
+        if (!request.nodeIsStopped()) {
+            throw new AdminException(OperatorConfirmations.describeMissingStopConfirmation(address)
+                    + ", or the request with \"nodeIsStopped\": true");
+        }
+        return cluster.propose(new RingChange.RemoveNode(nodeId, request.acceptDataLoss()))
+                .thenCompose(_ -> cluster.getStatus())
+                .thenApply(status -> new AdminEndpoint.DataLossResult(Stream.concat(
+                                status.pendingDataLosses().stream(),
+                                MemberHistory.of(cluster.getMetadata()).dataLosses().stream())
+                        .filter(loss -> loss.address().equals(address))
+                        .map(AcceptedDataLoss::formatWarning)
+                        .distinct()
+                        .toList()));
     }
 
     private static int findNodeId(ClusterService cluster, String host) {

@@ -1,5 +1,6 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -15,6 +16,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreProgress;
 import dev.tutti.replication.snapshot.SnapshotProtocol.RestoreRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 
 /**
@@ -52,6 +54,23 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
 
     public record AddressRequest(String address) {}
 
+    /**
+     * @param nodeIsStopped the operator's confirmation, without which the request is refused
+     * @param acceptDataLoss whether to proceed although writes acknowledged at QUORUM may be lost
+     */
+    public record RemovalRequest(
+            String address,
+            @JsonProperty(required = false) boolean nodeIsStopped,
+            @JsonProperty(required = false) boolean acceptDataLoss) {}
+
+    /** @param dataLossWarnings what {@link #STATUS} warns of for the command's node, with the affected ranges */
+    public record DataLossResult(
+            @JsonProperty(required = false) List<String> dataLossWarnings) {
+        public DataLossResult {
+            dataLossWarnings = Objects.requireNonNullElse(dataLossWarnings, List.of());
+        }
+    }
+
     public record RackRequest(String address, String rack) {}
 
     public record AddressesRequest(List<String> addresses) {}
@@ -77,8 +96,11 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             createCommand("decommission-nodes", AddressesRequest.class);
 
     /** Declares the node at an address dead and starts to rebuild its ranges elsewhere. */
-    public static final AdminEndpoint<AddressRequest, Empty> REMOVE_NODE =
-            createCommand("remove-node", AddressRequest.class);
+    public static final AdminEndpoint<RemovalRequest, DataLossResult> REMOVE_NODE =
+            new AdminEndpoint<>("/api/remove-node", true, RemovalRequest.class, DataLossResult.class);
+
+    /** Ends the warnings of accepted data loss in {@link #STATUS}. */
+    public static final AdminEndpoint<Empty, Empty> CLEAR_DATA_LOSS = createCommand("clear-data-loss", Empty.class);
 
     /** Cancels the join or decommission of the node at an address. */
     public static final AdminEndpoint<AddressRequest, Empty> CANCEL_MOVE =

@@ -1,6 +1,7 @@
 package dev.tutti.server.config;
 
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.cql.CqlSettings;
 import dev.tutti.replication.NodeSettings;
@@ -85,7 +86,9 @@ public record Configuration(
                 "cluster.",
                 ClusterSettings.DEFAULT
                         .withNode(node.rack(), node.seeds(), node.findReplacedAddress())
-                        .withTimedDiskProofs(node.trustTimedDiskProofs()),
+                        .withTimedDiskProofs(node.trustTimedDiskProofs())
+                        .withConfirmations(new OperatorConfirmations(node.nodeIsStopped(), node.acceptDataLoss())),
+                "confirmations",
                 "rack",
                 "seeds",
                 "replacedAddress",

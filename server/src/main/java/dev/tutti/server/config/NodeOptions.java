@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param trustTimedDiskProofs see {@link dev.tutti.cluster.ClusterSettings#trustsTimedDiskProofs}
  * @param replace whether to take over the identity last seen at listenAddress, with an empty disk
  * @param replaceAddress the same for the identity last seen at another address
+ * @param nodeIsStopped see {@link dev.tutti.cluster.OperatorConfirmations}, also for acceptDataLoss
  * @param insecure whether the node may listen beyond loopback without credentials
  * @param shards the number of event loops that own data; 0 means the count of the last start, or three quarters of the processors as far as the heap suffices
  * @param dedicatedProcessors whether no other node shares the processors on which this one may run
@@ -30,6 +31,8 @@ public record NodeOptions(
         boolean trustTimedDiskProofs,
         boolean replace,
         @Nullable String replaceAddress,
+        boolean nodeIsStopped,
+        boolean acceptDataLoss,
         boolean insecure,
         int shards,
         boolean dedicatedProcessors,
@@ -43,6 +46,8 @@ public record NodeOptions(
             false,
             false,
             null,
+            false,
+            false,
             false,
             0,
             true,

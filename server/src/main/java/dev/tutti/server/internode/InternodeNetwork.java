@@ -58,6 +58,9 @@ public final class InternodeNetwork {
     /** By address, the number of threads that a peer last reported for its shards. */
     private final Map<String, AtomicInteger> peerThreadCounts = new ConcurrentHashMap<>();
 
+    /** By address, that of the certificate in a peer's last handshake. The certificate names the address. */
+    private final Map<String, String> peerFingerprints = new ConcurrentHashMap<>();
+
     private volatile String clusterId = "";
     private volatile @Nullable Incompatibility lastIncompatibility;
 
@@ -113,6 +116,16 @@ public final class InternodeNetwork {
     Optional<LoopTransport> findTransport(int shard) {
         int index = shard - Endpoint.CONTROL_SHARD;
         return index >= 0 && index < transports.size() ? Optional.of(transports.get(index)) : Optional.empty();
+    }
+
+    Optional<String> findCertificateFingerprint(String nodeAddress) {
+        return nodeAddress.equals(address)
+                ? tls.findInternodeFingerprint()
+                : Optional.ofNullable(peerFingerprints.get(nodeAddress));
+    }
+
+    private void recordPeerCertificate(Channel channel, Endpoint peer) {
+        Tls.findPeerFingerprint(channel).ifPresent(fingerprint -> peerFingerprints.put(peer.address(), fingerprint));
     }
 
     int getThreadCount() {
@@ -176,6 +189,7 @@ public final class InternodeNetwork {
         awaitHandshake(transport.getLoop(), reader, failureHandler, reply -> {
             String refusal = reply.handshake().refusal();
             if (refusal.isEmpty() && reply.handshake().source().equals(target)) {
+                recordPeerCertificate(channel, target);
                 findClusterMismatch(reply.handshake())
                         .ifPresentOrElse(
                                 mismatch -> failureHandler.accept(new MalformedDataException(mismatch)),
@@ -245,6 +259,7 @@ public final class InternodeNetwork {
     private void admitChannel(Channel channel, HandshakeReader.Result request) {
         pendingHandshakes.release(channel);
         Handshake peer = request.handshake();
+        recordPeerCertificate(channel, peer.source());
         LoopTransport transport = findTransport(peer.target().shard()).orElseThrow();
         Sockets.moveChannel(channel, transport.getLoop(), () -> {
             sendHandshake(channel, createHandshake(transport.getLocalEndpoint(), /* target= */ peer.source()));

@@ -13,6 +13,7 @@ import io.netty.channel.Channel;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,11 @@ final class LoopTransport implements Transport {
     private void handleTick() {
         links.values().removeIf(link -> !link.handleTick());
         sharedLinks.clear();
+    }
+
+    @Override
+    public Optional<String> findCertificateFingerprint(String address) {
+        return network.findCertificateFingerprint(address);
     }
 
     @Override

@@ -109,6 +109,7 @@ record NodeSample(
     /** The texts name no node and no count, so that the cluster's status can group equal ones. */
     private List<String> findWarnings() {
         var warnings = new ArrayList<String>();
+        cluster.pendingDataLosses().forEach(loss -> warnings.add(loss.formatWarning()));
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
         }

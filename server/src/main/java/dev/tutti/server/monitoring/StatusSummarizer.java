@@ -1,7 +1,9 @@
 package dev.tutti.server.monitoring;
 
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -62,6 +64,7 @@ public final class StatusSummarizer {
         List<String> warnings = Stream.of(
                         localWarnings.stream().map(warning -> reportingAddress + ": " + warning),
                         checkAcceptorMajority(acceptors, members).stream(),
+                        MemberHistory.of(metadata).dataLosses().stream().map(AcceptedDataLoss::formatWarning),
                         groupWarnings(members).stream(),
                         checkRacks(metadata).stream(),
                         checkImportMode(metadata).stream(),

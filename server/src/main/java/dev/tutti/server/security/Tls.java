@@ -13,6 +13,8 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -20,6 +22,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -42,7 +45,11 @@ public final class Tls {
             List.of(KeyPurposeId.id_kp_serverAuth.getId(), KeyPurposeId.anyExtendedKeyUsage.getId());
 
     private record Contexts(
-            SslContext clientListener, SslContext internodeListener, SslContext internodeConnector, Instant expiry) {}
+            SslContext clientListener,
+            SslContext internodeListener,
+            SslContext internodeConnector,
+            Instant expiry,
+            String fingerprint) {}
 
     private final SecuritySettings settings;
     private final @Nullable NodeCredentials credentials;
@@ -78,6 +85,30 @@ public final class Tls {
     /** Returns when the node's certificate expires; empty without credentials. */
     public Optional<Instant> getCertificateExpiry() {
         return Optional.ofNullable(contexts).map(Contexts::expiry);
+    }
+
+    /** Returns the fingerprint of the certificate that peers see; empty without internode TLS. */
+    public Optional<String> findInternodeFingerprint() {
+        return Optional.ofNullable(contexts)
+                .filter(_ -> settings.internodeTls())
+                .map(Contexts::fingerprint);
+    }
+
+    /** Returns the fingerprint of the peer's certificate, after the handshake of an internode channel; empty without TLS. */
+    public static Optional<String> findPeerFingerprint(Channel channel) {
+        SslHandler handler = channel.pipeline().get(SslHandler.class);
+        try {
+            return handler == null
+                    ? Optional.empty()
+                    : Optional.of(
+                            computeFingerprint(handler.engine().getSession().getPeerCertificates()[0]));
+        } catch (SSLPeerUnverifiedException | GeneralSecurityException e) {
+            throw new IllegalStateException("an established internode connection has no usable certificate", e);
+        }
+    }
+
+    private static String computeFingerprint(Certificate certificate) throws GeneralSecurityException {
+        return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(certificate.getEncoded()));
     }
 
     /** For the CQL and admin ports. */
@@ -182,7 +213,8 @@ public final class Tls {
                         .endpointIdentificationAlgorithm("HTTPS")
                         .protocols("TLSv1.3")
                         .build(),
-                own.chain().getFirst().getNotAfter().toInstant());
+                own.chain().getFirst().getNotAfter().toInstant(),
+                computeFingerprint(own.chain().getFirst()));
         return true;
     }
 }

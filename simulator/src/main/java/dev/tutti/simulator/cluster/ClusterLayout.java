@@ -1,6 +1,7 @@
 package dev.tutti.simulator.cluster;
 
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import java.time.Duration;
@@ -25,6 +26,12 @@ public record ClusterLayout(
 
     public ClusterLayout withTimedDiskProofs() {
         return withSettings(settings.cluster().withTimedDiskProofs(true), settings.convergence());
+    }
+
+    /** Makes every replacement pass {@code --accept-data-loss}. */
+    public ClusterLayout withAcceptedDataLoss() {
+        return withSettings(
+                settings.cluster().withConfirmations(new OperatorConfirmations(true, true)), settings.convergence());
     }
 
     public ClusterLayout withMaxProtocolVersion(int version) {

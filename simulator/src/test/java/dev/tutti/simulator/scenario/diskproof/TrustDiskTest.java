@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.DataNode;
+import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import java.time.Duration;
@@ -96,7 +97,10 @@ class TrustDiskTest {
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "false, true", "true, true"})
     void endsNoRebuildOfEmptyCopyWhilePeerHasOldRows(boolean isRestarted, boolean losesOnlyManifest) {
-        var scenario = new Scenario(1, 2, 2);
+        var scenario = new Scenario(
+                1,
+                Layouts.createFixedLayout(2, 2, (int) Scenario.GRACE.toSeconds())
+                        .withAcceptedDataLoss());
         SimulatedNode damaged = scenario.getNode(0);
         SimulatedNode replaced = scenario.getNode(1);
         PartitionKey key = scenario.createKey(0);

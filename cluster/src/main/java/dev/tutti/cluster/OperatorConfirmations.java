@@ -1,0 +1,17 @@
+package dev.tutti.cluster;
+
+/**
+ * What the operator has confirmed for this start of a node.
+ *
+ * @param isNodeStopped whether the node that this one replaces, or whose directory it has a copy of, is stopped
+ * @param acceptsDataLoss whether a replacement may proceed although it could lose writes acknowledged at QUORUM
+ */
+public record OperatorConfirmations(boolean isNodeStopped, boolean acceptsDataLoss) {
+    public static final OperatorConfirmations NONE = new OperatorConfirmations(false, false);
+
+    /** Returns the error for a missing {@code --node-is-stopped} about the node at address. */
+    public static String describeMissingStopConfirmation(String address) {
+        return "the node at " + address + " may only be cut off, and would then go on serving clients. Make sure that"
+                + " its process is stopped and cannot restart, then repeat the command with --node-is-stopped";
+    }
+}

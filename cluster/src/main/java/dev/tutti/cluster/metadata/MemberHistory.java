@@ -1,0 +1,86 @@
+package dev.tutti.cluster.metadata;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * What the metadata keeps about departures, replacements and overrides. Each list is in the order of its additions.
+ *
+ * @param deadDiskIds the disks that were removed or replaced, as opposed to decommissioned
+ * @param rebuiltDiskIds the replacements that have rebuilt all ranges that they took over
+ * @param certificates those that present and former members have used
+ */
+public record MemberHistory(
+        List<Long> deadDiskIds,
+        List<Long> rebuiltDiskIds,
+        List<Certificate> certificates,
+        List<AcceptedDataLoss> dataLosses) {
+    public static final MemberHistory EMPTY = new MemberHistory(List.of(), List.of(), List.of(), List.of());
+
+    private static final int MAX_DISK_COUNT = 4096;
+    private static final int MAX_CERTIFICATE_COUNT = 8192;
+    private static final int MAX_DATA_LOSS_COUNT = 64;
+
+    /** @param fingerprint the SHA-256 hash of the certificate, in hexadecimal */
+    public record Certificate(int nodeId, String address, String fingerprint) {}
+
+    public static MemberHistory of(ClusterMetadata metadata) {
+        return Objects.requireNonNullElse(metadata.getCheckpoint().history(), EMPTY);
+    }
+
+    /** Returns whether node started empty, and may still lack writes that its predecessor acknowledged. */
+    public boolean mayBeRebuilding(NodeInfo node) {
+        return node.isReplacement() && !rebuiltDiskIds.contains(node.diskId());
+    }
+
+    /**
+     * Returns whether only former members have used the certificate. A replacement at the same address keeps the node
+     * id, and so the certificate. Several nodes may share one that names all their addresses.
+     */
+    public boolean isOfFormerMember(String fingerprint, ClusterMetadata metadata) {
+        List<Certificate> uses = certificates.stream()
+                .filter(use -> use.fingerprint().equals(fingerprint))
+                .toList();
+        return !uses.isEmpty()
+                && uses.stream().noneMatch(use -> {
+                    NodeInfo user = metadata.getNode(use.nodeId());
+                    return user != null
+                            && user.state() != NodeState.REMOVING
+                            && user.address().equals(use.address());
+                });
+    }
+
+    public MemberHistory withDeadDisk(long diskId) {
+        return new MemberHistory(append(deadDiskIds, diskId, MAX_DISK_COUNT), rebuiltDiskIds, certificates, dataLosses);
+    }
+
+    public MemberHistory withRebuiltDisk(long diskId) {
+        return new MemberHistory(deadDiskIds, append(rebuiltDiskIds, diskId, MAX_DISK_COUNT), certificates, dataLosses);
+    }
+
+    public MemberHistory withCertificate(Certificate certificate) {
+        return new MemberHistory(
+                deadDiskIds, rebuiltDiskIds, append(certificates, certificate, MAX_CERTIFICATE_COUNT), dataLosses);
+    }
+
+    public MemberHistory withDataLoss(AcceptedDataLoss loss) {
+        return dataLosses.stream().anyMatch(loss::isSameLoss)
+                ? this
+                : new MemberHistory(
+                        deadDiskIds, rebuiltDiskIds, certificates, append(dataLosses, loss, MAX_DATA_LOSS_COUNT));
+    }
+
+    public MemberHistory withoutDataLosses() {
+        return new MemberHistory(deadDiskIds, rebuiltDiskIds, certificates, List.of());
+    }
+
+    /** Adds item unless it is present, and drops the oldest items beyond maxCount. */
+    private static <T> List<T> append(List<T> items, T item, int maxCount) {
+        return items.contains(item)
+                ? items
+                : Stream.concat(items.stream(), Stream.of(item))
+                        .skip(Math.max(0, items.size() + 1 - maxCount))
+                        .toList();
+    }
+}
