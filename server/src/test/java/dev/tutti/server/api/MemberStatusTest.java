@@ -8,27 +8,28 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class MemberStatusTest {
-    private static final String B18CC03_JSON = """
-            {"address":"a","rack":"r","membership":"NORMAL","isUp":true,"ownership":1,"report":null}""";
+    private static final String JSON = """
+            {"address":"a","hostId":"00000000-0000-0000-0000-000000000001","rack":"r","membership":"NORMAL",
+            "isUp":true,"ownership":1,"report":null}""";
 
     @Test
-    void identifiesMemberOfB18cc03ByAddress() {
-        MemberStatus member = AdminJson.decode(B18CC03_JSON.getBytes(UTF_8), MemberStatus.class);
+    void identifiesMemberByHostId() {
+        MemberStatus member = AdminJson.decode(JSON.getBytes(UTF_8), MemberStatus.class);
 
-        assertThat(member.isSameMember(createMember("a"))).isTrue();
-        assertThat(member.isSameMember(createMember("b"))).isFalse();
+        assertThat(member.isSameMember(createMember("b", 1))).isTrue();
+        assertThat(member.isSameMember(createMember("a", 2))).isFalse();
     }
 
     @Test
-    void requiresOtherProperties() {
-        byte[] json = B18CC03_JSON.replace("\"isUp\":true,", "").getBytes(UTF_8);
+    void requiresEveryProperty() {
+        byte[] json = JSON.replace("\"isUp\":true,", "").getBytes(UTF_8);
 
         assertThatThrownBy(() -> AdminJson.decode(json, MemberStatus.class))
                 .isInstanceOf(AdminException.class)
                 .hasMessageContaining("isUp");
     }
 
-    private static MemberStatus createMember(String address) {
-        return new MemberStatus(address, new UUID(0, 1), "r", "NORMAL", true, 1, null);
+    private static MemberStatus createMember(String address, long hostId) {
+        return new MemberStatus(address, new UUID(0, hostId), "r", "NORMAL", true, 1, null);
     }
 }
