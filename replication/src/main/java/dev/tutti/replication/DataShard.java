@@ -7,7 +7,6 @@ import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.replication.convergence.ConvergenceService;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
@@ -60,11 +59,11 @@ record DataShard(ShardContext context, Coordinator coordinator) {
             var ranges = new BitSet();
             IntStream.range(0, metadata.getRangeCount())
                     .filter(range -> keyspace.replicaSets().get(range).isCurrent(nodeId)
-                            && context.convergence().getReadReadiness(keyspace.id(), range) != ReadReadiness.NOT_READY)
+                            && context.eligibility().canRead(keyspace.id(), range))
                     .forEach(ranges::set);
             var rebuildingRanges = new BitSet();
             IntStream.range(0, metadata.getRangeCount())
-                    .filter(range -> context.convergence().isRebuilding(keyspace.id(), range))
+                    .filter(range -> context.eligibility().isRebuilding(keyspace.id(), range))
                     .forEach(rebuildingRanges::set);
             held.add(new HeldRanges(
                     keyspace.id(), metadata.getEpoch(), ranges.toByteArray(), rebuildingRanges.toByteArray()));

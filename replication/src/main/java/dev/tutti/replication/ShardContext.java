@@ -5,6 +5,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.Transport;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.storage.StorageEngine;
 
@@ -18,6 +19,10 @@ public record ShardContext(
         PacedScheduler scheduler,
         StorageEngine storage,
         Convergence convergence) {
+
+    public ReplicaEligibility eligibility() {
+        return convergence.getEligibility();
+    }
 
     public long getMonotonicNanos() {
         return loop.getClock().getMonotonicNanos();

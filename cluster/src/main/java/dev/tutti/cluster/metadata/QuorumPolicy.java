@@ -43,6 +43,12 @@ public final class QuorumPolicy {
         return new QuorumPolicy(current, target);
     }
 
+    /** Returns the policy whose quorums are the majorities of the current replicas, one of which has each QUORUM write. */
+    public static QuorumPolicy forCurrentMajority(ReplicaSet replicas) {
+        return new QuorumPolicy(
+                new Group(replicas.createMask(replicas::isCurrent), getMajorityCount(replicas.current().length)));
+    }
+
     public static int getMajorityCount(int memberCount) {
         return memberCount / 2 + 1;
     }

@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.transfer.TransferSource;
 import java.util.BitSet;
 import java.util.List;
@@ -48,26 +49,10 @@ public interface Convergence {
     /** Records that an admitted write did not become durable, in the task that learns of the failure. */
     void recordLostWrite(int keyspaceId, int range, long hlcTime);
 
-    /**
-     * Returns false until a new or rebuilding copy has discarded its old atoms. One of those could supersede a part of
-     * a write admitted meanwhile, and the discard would then leave only the rest of that write. After a restart, it is
-     * also false until the marker or the peers have shown that the closed timestamp is not that of an old disk.
-     */
-    boolean canAdmitWrites(int keyspaceId, int range);
-
-    /** Returns whether this shard replicates the range, has lost its data, and has yet to get it back. */
-    boolean isRebuilding(int keyspaceId, int range);
+    ReplicaEligibility getEligibility();
 
     /** Call this before serving a request from address. A node that is reachable must check a restarted disk first. */
     void recordContact(String address);
-
-    /**
-     * Returns whether this replica's acknowledgement may count toward a quorum. A replica should admit writes even
-     * while this is false.
-     */
-    boolean canAcknowledgeWrites(int keyspaceId, int range);
-
-    ReadReadiness getReadReadiness(int keyspaceId, int range);
 
     /**
      * Completes at once unless the range is new in a move and has yet to hear from a current replica, which usually

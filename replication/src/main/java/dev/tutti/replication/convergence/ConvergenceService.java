@@ -20,6 +20,7 @@ import dev.tutti.replication.convergence.recovery.DiskMarkerChecks.UncheckedNode
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.convergence.recovery.RackObservers;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -57,6 +58,7 @@ public final class ConvergenceService implements Convergence {
     private final StateStore store;
     private final ReplicaTable table;
     private final RollbackDetector rollbacks;
+    private final ReplicaEligibility eligibility;
     private final NodeDisk disk;
     private final RackObservers rackObservers;
     private final PurgeRules purgeRules;
@@ -97,6 +99,7 @@ public final class ConvergenceService implements Convergence {
 
         table = new ReplicaTable(context, disk.getShardCount());
         rollbacks = new RollbackDetector(context, table, store, disk);
+        eligibility = new ReplicaEligibility(table, rollbacks);
 
         purgeRules = new PurgeRules(context, table);
         closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
@@ -116,8 +119,10 @@ public final class ConvergenceService implements Convergence {
         partitionRepairer = new PartitionRepairer(context, table, pullFactory, discarder);
         readiness = new ReadinessTracker(context, table, store, rollbacks);
         auditor = new Auditor(context, table, pullFactory);
-        updater = new ReplicaUpdater(context, table, closedTimestampPublisher, discarder, pulls, readiness, waiters);
-        responderContext = new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks);
+        updater = new ReplicaUpdater(
+                context, table, closedTimestampPublisher, discarder, pulls, readiness, eligibility, waiters);
+        responderContext =
+                new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks, eligibility);
         pullResponder = new PullResponder(responderContext);
 
         table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace);
@@ -216,42 +221,8 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public boolean isRebuilding(int keyspaceId, int range) {
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica != null && replica.getPhase() == Phase.REBUILDING;
-    }
-
-    @Override
-    public boolean canAdmitWrites(int keyspaceId, int range) {
-        if (isReady(keyspaceId, range)) {
-            return true;
-        }
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica != null && !replica.isDiscarding() && replica.hasSafeClosedTimestamp();
-    }
-
-    @Override
-    public boolean canAcknowledgeWrites(int keyspaceId, int range) {
-        if (isReady(keyspaceId, range)) {
-            return isStarted;
-        }
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return isStarted
-                && replica != null
-                && replica.getPhase() != Phase.REBUILDING
-                && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedReplica())
-                && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeClosedTimestamp());
-    }
-
-    @Override
-    public ReadReadiness getReadReadiness(int keyspaceId, int range) {
-        if (isReady(keyspaceId, range)) {
-            return ReadReadiness.READY;
-        }
-        RangeReplica replica = table.getReplica(keyspaceId, range);
-        return replica == null || rollbacks.mayHaveLostCutover(replica)
-                ? ReadReadiness.NOT_READY
-                : replica.getReadReadiness();
+    public ReplicaEligibility getEligibility() {
+        return eligibility;
     }
 
     @Override
@@ -268,9 +239,7 @@ public final class ConvergenceService implements Convergence {
     @Override
     public OptionalLong findWatermarkIfReady(int keyspaceId, BitSet ranges) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
-        return keyspace != null
-                        && keyspace.excludeReady(ranges).stream()
-                                .allMatch(range -> getReadReadiness(keyspaceId, range) == ReadReadiness.READY)
+        return keyspace != null && eligibility.canReadAll(keyspaceId, ranges)
                 ? OptionalLong.of(keyspace.getMinDurableWatermark(ranges))
                 : OptionalLong.empty();
     }
@@ -350,13 +319,8 @@ public final class ConvergenceService implements Convergence {
                 readiness.getRebuiltRangeCount(),
                 auditor.getAuditedRangeCount(),
                 auditor.getLostRowCount());
-        return new StatusReporter(context, table, pulls, disk.getMarkerChecks(), readiness)
+        return new StatusReporter(context, table, pulls, disk.getMarkerChecks(), eligibility)
                 .createStatus(updater.getLag(), counters);
-    }
-
-    private boolean isReady(int keyspaceId, int range) {
-        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
-        return keyspace != null && keyspace.isReady(range);
     }
 
     private void requestRound(PeerShard peer) {

@@ -3,6 +3,7 @@ package dev.tutti.replication.convergence;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.recovery.Discarder;
 import dev.tutti.replication.convergence.recovery.ReadinessTracker;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -27,6 +28,7 @@ final class ReplicaUpdater {
     private final Discarder discarder;
     private final PullScheduler pulls;
     private final ReadinessTracker readiness;
+    private final ReplicaEligibility eligibility;
     private final ProgressWaiters waiters;
     private LagTally lag = new LagTally();
     private boolean isStepQueued;
@@ -41,6 +43,7 @@ final class ReplicaUpdater {
             Discarder discarder,
             PullScheduler pulls,
             ReadinessTracker readiness,
+            ReplicaEligibility eligibility,
             ProgressWaiters waiters) {
         this.context = context;
         this.table = table;
@@ -48,6 +51,7 @@ final class ReplicaUpdater {
         this.discarder = discarder;
         this.pulls = pulls;
         this.readiness = readiness;
+        this.eligibility = eligibility;
         this.waiters = waiters;
         table.getChangedReplicas().setListener(this::queueStep);
     }
@@ -145,7 +149,7 @@ final class ReplicaUpdater {
             if (replica.isRetired()) {
                 continue;
             }
-            if (!readiness.mayBeInObsoleteReplicaSet(replica)) {
+            if (!eligibility.mayBeInObsoleteReplicaSet(replica)) {
                 replica.advanceWatermarks(closedTimestampPublisher.getDurableClosedTimestamp());
             }
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);

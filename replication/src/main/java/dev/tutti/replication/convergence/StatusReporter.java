@@ -10,7 +10,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.UnreadyRanges;
 import dev.tutti.replication.convergence.pull.PullScheduler;
 import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.ReadinessRules;
-import dev.tutti.replication.convergence.recovery.ReadinessTracker;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
 import dev.tutti.replication.convergence.state.RangeReplica;
@@ -30,7 +30,7 @@ record StatusReporter(
         ReplicaTable table,
         PullScheduler pulls,
         DiskMarkerChecks markerChecks,
-        ReadinessTracker readiness) {
+        ReplicaEligibility eligibility) {
     ConvergenceStatus createStatus(LagTally lag, Counters counters) {
         // A node that has reached no peer since its start has no cluster time, and would report a lag of zero.
         long nowMicros = context.closedTimestampClock().isSet()
@@ -66,7 +66,7 @@ record StatusReporter(
                 unreadyRanges,
                 table.getKeyspaces().stream()
                         .filter(keyspace -> !keyspace.areAllReady())
-                        .map(StatusReporter::findUnavailableRanges)
+                        .map(this::findUnavailableRanges)
                         .toList(),
                 moves,
                 catchUps,
@@ -117,15 +117,11 @@ record StatusReporter(
         return laggingPeers;
     }
 
-    private static UnavailableRanges findUnavailableRanges(KeyspaceReplicas keyspace) {
+    private UnavailableRanges findUnavailableRanges(KeyspaceReplicas keyspace) {
         var ranges = new UnavailableRanges(keyspace.keyspaceId, new BitSet(), new BitSet());
         for (RangeReplica replica : keyspace.getReplicas()) {
-            ranges.unreadable().set(replica.range, replica.getReadReadiness() == ReadReadiness.NOT_READY);
-            ranges.unwritable()
-                    .set(
-                            replica.range,
-                            replica.getPhase() == Phase.REBUILDING
-                                    || (replica.getPhase() == Phase.WHOLE && !replica.hasSafeClosedTimestamp()));
+            ranges.unreadable().set(replica.range, !eligibility.canRead(replica));
+            ranges.unwritable().set(replica.range, !eligibility.canAcknowledge(keyspace.keyspaceId, replica.range));
         }
         return ranges;
     }
@@ -143,8 +139,8 @@ record StatusReporter(
                     && state != ReplicaState.READY
                     && (state.getPhase() != Phase.BOOTSTRAPPING || state.getStep() == Step.DISCARD)) {
                 keyspace.streamUnreadyReplicas(state)
-                        .filter(replica ->
-                                replica.getState() == state && replica.getReadReadiness() != ReadReadiness.READY)
+                        .filter(replica -> replica.getState() == state
+                                && eligibility.getReadReadiness(replica) != ReadReadiness.READY)
                         .findFirst()
                         .ifPresent(replica ->
                                 countsByReason.merge(describeUnreadiness(replica, lag), count, Integer::sum));
@@ -159,7 +155,7 @@ record StatusReporter(
         String reason = switch (replica.getState()) {
             case UNCONFIRMED -> "restarted, and neither the marker nor all other replicas have confirmed the disk yet";
             case PROVISIONAL ->
-                replica.getReadReadiness() == ReadReadiness.PROVISIONAL
+                eligibility.getReadReadiness(replica) == ReadReadiness.PROVISIONAL
                         ? "restarted with a proven disk, so they answer when a quorum needs them"
                         : "restarted, and the marker counts once the disk is checked by "
                                 + String.join(", ", markerChecks.listAwaitedAddresses())
@@ -169,7 +165,7 @@ record StatusReporter(
                 (replica.getLinks().isEmpty() ? "the only copy is lost, because " : "rebuilding, because ")
                         + replica.getRebuildCause();
         };
-        if (readiness.mayBeInObsoleteReplicaSet(replica)) {
+        if (eligibility.mayBeInObsoleteReplicaSet(replica)) {
             reason += "; the metadata acceptors have not confirmed the epoch";
         }
         if (ReadinessRules.lacksOldRowsOfPeer(replica)) {
@@ -188,7 +184,7 @@ record StatusReporter(
             return reason;
         }
         reason += "; waiting for " + String.join(", ", unreachable);
-        if (replica.getReadReadiness() == ReadReadiness.NOT_READY && lag.lacksQuorum(replica.keyspace)) {
+        if (!eligibility.canRead(replica) && lag.lacksQuorum(replica.keyspace)) {
             reason += "; there is no quorum until then";
             reason += replica.getPhase() == Phase.WHOLE
                     ? ". If they cannot start and the disk is no old copy, run `tutti trust-disk`"

@@ -41,7 +41,7 @@ public final class HealthProtocol {
     public static boolean isReadyForWrites(ShardContext shard, int keyspaceId, int range) {
         var keyspace = shard.metadata().get().getKeyspace(keyspaceId);
         return keyspace == null
-                || shard.convergence().canAcknowledgeWrites(keyspaceId, range)
+                || shard.eligibility().canAcknowledge(keyspaceId, range)
                 || !keyspace.replicaSets().get(range).isMember(shard.cluster().getLocalNodeId());
     }
 }

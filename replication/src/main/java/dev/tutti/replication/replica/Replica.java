@@ -10,6 +10,7 @@ import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.WriteAdmission;
@@ -24,13 +25,15 @@ public final class Replica {
 
     private final ShardContext shard;
     private final Convergence convergence;
+    private final ReplicaEligibility eligibility;
 
     private final RecentWrites recentWrites = new RecentWrites();
     private final ResponseBarrier barrier = new ResponseBarrier();
 
     public Replica(ShardContext shard) {
         this.shard = shard;
-        this.convergence = shard.convergence();
+        convergence = shard.convergence();
+        eligibility = shard.eligibility();
     }
 
     public ResponseBarrier getBarrier() {
@@ -56,7 +59,7 @@ public final class Replica {
         } else if (table.gracePolicy().isBackdated(times.minTimestamp(), times.maxHlcTime())
                 || times.minTimestamp() <= convergence.getTimestampFloor(table.id())) {
             responder.respond(ReplicaStatus.BACKDATED, 0);
-        } else if (convergence.canAdmitWrites(table.keyspaceId(), range)) {
+        } else if (eligibility.canAdmit(table.keyspaceId(), range)) {
             admit(new AdmittedWrite(fence, table.keyspaceId(), range, mutation, times, responder));
         } else if (mayWait) {
             shard.loop()
@@ -83,7 +86,7 @@ public final class Replica {
             Fence fence, int keyspaceId, PartitionKey key, int range, ReplicaResponder responder) {
         if (barrier.isSuspended(range)) {
             barrier.deferTask(range, () -> sendAcknowledgement(fence, keyspaceId, key, range, responder));
-        } else if (convergence.canAcknowledgeWrites(keyspaceId, range)) {
+        } else if (eligibility.canAcknowledge(keyspaceId, range)) {
             responder.respond(ReplicaStatus.OK, 0);
         } else if (checkFence(fence, key, range, responder) != null) {
             // If the range moved away during the sync, checkFence has made the coordinator try its new replicas.
@@ -233,7 +236,7 @@ public final class Replica {
             if (rangeScan != null && rangeScan.hasSeveralRanges()) {
                 return checkMayList(table.keyspaceId(), rangeScan.ranges());
             }
-            ReplicaStatus status = switch (convergence.getReadReadiness(table.keyspaceId(), range)) {
+            ReplicaStatus status = switch (eligibility.getReadReadiness(table.keyspaceId(), range)) {
                 case READY -> ReplicaStatus.OK;
                 case PROVISIONAL ->
                     request.hasFlag(ReplicaRead.ACCEPTS_PROVISIONAL)

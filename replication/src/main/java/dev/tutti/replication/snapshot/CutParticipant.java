@@ -4,7 +4,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.replication.ShardContext;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.SyncedReplica.ImportCheck;
 import dev.tutti.replication.replica.ResponseBarrier;
 import dev.tutti.replication.snapshot.CutProtocol.BeginRequest;
@@ -107,7 +106,7 @@ public final class CutParticipant {
         long minGraceMicros = TimeUnit.SECONDS.toMicros(table.options().gcGraceSeconds());
         for (int index = 0; index < scope.ranges().length; index++) {
             int range = scope.ranges()[index];
-            if (shard.convergence().getReadReadiness(table.keyspaceId(), range) == ReadReadiness.NOT_READY) {
+            if (!shard.eligibility().canRead(table.keyspaceId(), range)) {
                 throw new SnapshotException("range=" + range + " is not readable");
             }
             if (shard.convergence().getRangeWatermark(table.keyspaceId(), range) - minGraceMicros

@@ -7,7 +7,6 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
@@ -171,7 +170,7 @@ final class ShardCapture {
         if (ranges.stream()
                 .anyMatch(range -> !metadata.getReplicaSet(keyspaceId, range)
                                 .isCurrent(shard.cluster().getLocalNodeId())
-                        || shard.convergence().getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)) {
+                        || !shard.eligibility().canRead(keyspaceId, range))) {
             throw new SnapshotException("ranges of keyspace " + selected.keyspace() + " moved or became unready");
         }
         request.tables().stream()

@@ -31,6 +31,7 @@ import dev.tutti.replication.convergence.pull.PullResponder;
 import dev.tutti.replication.convergence.purge.PurgeRules;
 import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -76,6 +77,7 @@ public final class TestShard {
     public final SimulatedProcess process;
     public final ConvergenceContext context;
     public final ReplicaTable table;
+    public final ReplicaEligibility eligibility;
     public final PurgeRules purgeRules;
     public final ClosedTimestampPublisher closedTimestampPublisher;
     public final Pull.Factory pullFactory;
@@ -118,13 +120,15 @@ public final class TestShard {
                 table,
                 store,
                 new NodeDisk(DiskMarker.createVolatile(), 0, markerChecks, new NoVoter(), trustsTimedProofs));
+        eligibility = new ReplicaEligibility(table, rollbacks);
         purgeRules = new PurgeRules(context, table);
         closedTimestampPublisher = new ClosedTimestampPublisher(context, table, store, purgeRules);
         rounds = new RoundRunner(context, table, store, closedTimestampPublisher, rollbacks, () -> false, () -> {});
         pullFactory = new Pull.Factory(context, table, store);
         table.update(closedTimestampPublisher.getDurableClosedTimestamp(), _ -> {});
         call(rollbacks::recordStart);
-        var responderContext = new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks);
+        var responderContext =
+                new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks, eligibility);
         new RoundResponder(responderContext).start(_ -> {});
         new PullResponder(responderContext).start();
     }

@@ -14,7 +14,7 @@ import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Counts the replicas of a keyspace's ranges as a coordinator does for QUORUM. */
+/** Applies the coordinator's policy for QUORUM to all ranges of a keyspace. */
 record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
     private interface ReplicaTest {
         boolean counts(int nodeId, int range);
@@ -80,24 +80,16 @@ record QuorumCalculator(ClusterMetadata metadata, KeyspaceMetadata keyspace) {
         return (double) IntStream.of(spareCounts).filter(count -> count < 0).count() / spareCounts.length;
     }
 
-    /** Returns, per range, the replicas beyond a quorum. A moving range needs one before and one after the move. */
+    /** Returns, per range, the replicas beyond a quorum. */
     private int[] countSpareReplicas(ReplicaTest test) {
-        var spareCounts = new int[metadata.getRangeCount()];
-        for (int range = 0; range < spareCounts.length; range++) {
-            ReplicaSet replicas = keyspace.replicaSets().get(range);
-            int factor = keyspace.replication().factor();
-            spareCounts[range] = Math.min(
-                    countSpareReplicas(replicas.current(), replicas.isMoving() ? 0 : factor, range, test),
-                    countSpareReplicas(replicas.target(), factor, range, test));
-        }
-        return spareCounts;
-    }
-
-    private static int countSpareReplicas(int[] nodeIds, int minFactor, int range, ReplicaTest test) {
-        int count = 0;
-        for (int nodeId : nodeIds) {
-            count += test.counts(nodeId, range) ? 1 : 0;
-        }
-        return count - ConsistencyLevel.QUORUM.getRequiredCount(Math.max(minFactor, nodeIds.length));
+        int factor = keyspace.replication().factor();
+        return IntStream.range(0, metadata.getRangeCount())
+                .map(range -> {
+                    ReplicaSet replicas = keyspace.replicaSets().get(range);
+                    return ConsistencyLevel.QUORUM
+                            .createPolicy(replicas, factor)
+                            .countSpareReplicas(replicas.createMask(nodeId -> test.counts(nodeId, range)));
+                })
+                .toArray();
     }
 }

@@ -188,7 +188,7 @@ public final class ReplicaInspector {
                     .getShard(Shards.getShard(range, node.getShardCount()))
                     .convergence();
             if (getReplicas(key).isMember(node.getNodeId())
-                    && convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
+                    && convergence.getEligibility().getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
                 watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));
             }
         }

@@ -40,13 +40,16 @@ public final class UnnoticedOldDisk {
 
     /** The same for a disk that acknowledged writes, and so may have acted by a lost schema. */
     public Supplier<@Nullable Rollback> watchStatement() {
-        return watchRequest((convergence, range) ->
-                convergence.canAcknowledgeWrites(cluster.getKeyspace().id(), range)
-                        && getReadiness(convergence, range) != ReadReadiness.READY);
+        return watchRequest((convergence, range) -> convergence
+                        .getEligibility()
+                        .canAcknowledge(cluster.getKeyspace().id(), range)
+                && getReadiness(convergence, range) != ReadReadiness.READY);
     }
 
     private ReadReadiness getReadiness(Convergence convergence, int range) {
-        return convergence.getReadReadiness(cluster.getKeyspace().id(), range);
+        return convergence
+                .getEligibility()
+                .getReadReadiness(cluster.getKeyspace().id(), range);
     }
 
     private Supplier<@Nullable Rollback> watchRequest(BiPredicate<Convergence, Integer> rangeCondition) {

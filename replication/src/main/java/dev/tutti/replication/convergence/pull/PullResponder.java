@@ -8,7 +8,6 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullRequest;
 import dev.tutti.replication.convergence.pull.PullProtocol.PullResponse;
 import dev.tutti.replication.convergence.round.ResponderContext;
@@ -17,7 +16,6 @@ import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaTable;
-import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferException;
@@ -89,11 +87,11 @@ public final class PullResponder {
                     table.getLink(RangeReplica.createId(request.keyspaceId(), scope.ranges()[index]), sender);
             if (link == null
                     || link.replica.getReplicaSet().version() != request.versions()[index]
-                    || !SourceFlags.has(link.replica.getSourceFlags(), SourceFlags.PULLABLE)) {
+                    || !link.replica.isPullable()) {
                 throw new TransferException(
                         "range=" + scope.ranges()[index] + " cannot be pulled at version=" + request.versions()[index]);
             }
-            if (scope.purpose() == Purpose.READ_REPAIR && link.replica.getReadReadiness() == ReadReadiness.NOT_READY) {
+            if (scope.purpose() == Purpose.READ_REPAIR && !shard.eligibility().canRead(link.replica)) {
                 throw new TransferException("range=" + scope.ranges()[index] + " may have lost what a read saw in it");
             }
             links.add(link);
@@ -126,7 +124,7 @@ public final class PullResponder {
                     hlcTime,
                     scope.minHlcTimes(),
                     links.stream()
-                            .mapToInt(link -> shard.getSourceFlags(link.replica))
+                            .mapToInt(link -> shard.eligibility().getSourceFlags(link.replica))
                             .toArray(),
                     Pull.collect(links, link -> link.replica.total.getValue(hlcTime)),
                     Pull.collect(links, link -> link.replica.getCompleteHlcTime()),

@@ -1,7 +1,8 @@
 package dev.tutti.replication.convergence.recovery;
 
 import dev.tutti.cluster.metadata.BootstrapTask;
-import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
@@ -70,24 +71,24 @@ public final class ReadinessRules {
 
     /** Returns whether the replica answers reads, and has every write up to requiredHlcTime that a majority has. */
     public static boolean hasPulledMajority(RangeReplica replica, int localNodeId, long requiredHlcTime) {
-        int[] current = replica.getReplicaSet().current();
-        long coveredCount = Arrays.stream(current)
-                .filter(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredHlcTime))
-                .count();
+        ReplicaSet replicas = replica.getReplicaSet();
+        QuorumPolicy majority = QuorumPolicy.forCurrentMajority(replicas);
+        int coveredMask =
+                replicas.createMask(nodeId -> nodeId == localNodeId || isCovered(replica, nodeId, requiredHlcTime));
         // Exactly half of the replicas intersect every majority too. The others are awaited only while they can answer.
-        boolean isSufficient = coveredCount > current.length / 2
-                || (coveredCount >= replica.getReplicaSet().getIntersectionCount()
+        boolean isSufficient = majority.isQuorum(coveredMask)
+                || (majority.intersectsEveryQuorum(coveredMask)
                         && replica.getLinks().stream()
                                 .filter(link -> link.peer.isReachable() && link.isReportedAs(SourceFlags.READABLE))
                                 .allMatch(link -> isCovered(replica, link.peer.nodeId, requiredHlcTime)));
         return replica.getPhase() == Phase.WHOLE
-                && replica.getReadReadiness() != ReadReadiness.NOT_READY
+                && replica.isInReadableState()
                 && (isSufficient || replica.getCompleteHlcTime() >= requiredHlcTime);
     }
 
     /** Returns whether QUORUM reads fail until the replica is ready, because too few others answer. */
     public static boolean isNeededForQuorum(RangeReplica replica) {
-        if (replica.getReadReadiness() != ReadReadiness.NOT_READY) {
+        if (replica.isInReadableState()) {
             return false;
         }
         int readableCount = 0;
@@ -98,7 +99,8 @@ public final class ReadinessRules {
                 readableCount++;
             }
         }
-        return readableCount <= replica.getReplicaSet().current().length / 2;
+        return readableCount
+                < QuorumPolicy.getMajorityCount(replica.getReplicaSet().current().length);
     }
 
     /**

@@ -4,7 +4,6 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.RingChange.BootstrappedRange;
 import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.replication.convergence.Convergence;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
@@ -28,6 +27,7 @@ public final class ReadinessTracker {
     private final ReplicaTable table;
     private final StateStore store;
     private final RollbackDetector rollbacks;
+    private final ReplicaEligibility eligibility;
     private final SoleReplicaVerifier soleReplicas;
     private final int nodeId;
 
@@ -45,6 +45,7 @@ public final class ReadinessTracker {
         this.table = table;
         this.store = store;
         this.rollbacks = rollbacks;
+        eligibility = new ReplicaEligibility(table, rollbacks);
         soleReplicas = new SoleReplicaVerifier(context);
         nodeId = context.cluster().getLocalNodeId();
     }
@@ -66,7 +67,7 @@ public final class ReadinessTracker {
                 lastSuspicionNanos = replica.getSuspicionNanos();
                 requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(lastSuspicionNanos);
             }
-            if (!mayBeInObsoleteReplicaSet(replica) && !mayHaveLostEpochOfPeer(replica)) {
+            if (!eligibility.mayBeInObsoleteReplicaSet(replica) && !mayHaveLostEpochOfPeer(replica)) {
                 promoteReplica(replica, requiredHlcTime);
             }
         }
@@ -74,13 +75,6 @@ public final class ReadinessTracker {
         if (!unloggedRebuildEnds.isEmpty()) {
             logRebuildEnds();
         }
-    }
-
-    /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */
-    public boolean mayBeInObsoleteReplicaSet(RangeReplica replica) {
-        return table.isAwaitingEpochConfirmation(replica)
-                || rollbacks.mayHaveLostOnlyEpochApplication(replica)
-                || rollbacks.mayHaveLostCutover(replica);
     }
 
     /** Pulling from a peer that knows a schema or role change does not bring that change back. */
@@ -159,7 +153,7 @@ public final class ReadinessTracker {
         var bootstrapped = new ArrayList<BootstrappedRange>();
         for (RangeReplica replica : bootstrappedReplicas) {
             // A rebuild may have started since the update.
-            if (replica.getReadReadiness() != ReadReadiness.NOT_READY) {
+            if (eligibility.canRead(replica)) {
                 if (replica.getPhase() == Phase.BOOTSTRAPPING) {
                     replica.finishBootstrap();
                 }
@@ -194,7 +188,7 @@ public final class ReadinessTracker {
     }
 
     private boolean isBootstrapped(RangeReplica replica, long suspicionHlcTime) {
-        if (replica.getStep() != Step.ROUNDS || replica.getReadReadiness() == ReadReadiness.NOT_READY) {
+        if (replica.getStep() != Step.ROUNDS || !eligibility.canRead(replica)) {
             return false;
         }
         // The sources must be past every write that this replica acknowledged and then discarded, or may have lost.

@@ -6,7 +6,6 @@ import dev.tutti.replication.convergence.recovery.NodeDisk.MarkerVerdict;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.ObservedLogPosition;
 import dev.tutti.replication.convergence.state.PeerShard;
-import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
@@ -48,7 +47,7 @@ public final class RollbackDetector {
 
     private boolean hasUnconfirmedRollback;
     private boolean isMarked;
-    private boolean isUnconfirmedReplica;
+    private boolean isUnconfirmedCopy;
 
     public RollbackDetector(ConvergenceContext context, ReplicaTable table, StateStore store, NodeDisk disk) {
         this.context = context;
@@ -211,16 +210,8 @@ public final class RollbackDetector {
                 && history.isProvenSince(recoveredHistory.confirmedBootNumber(), isAttesterPulled);
     }
 
-    /**
-     * Returns whether a peer's closed timestamp lets the replica admit writes. A whole replica's acknowledgement counts
-     * toward a quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica
-     * alone.
-     */
-    public boolean mayRelyOnPeerClosedTimestamp(RangeReplica replica) {
-        return !table.isAwaitingEpochConfirmation(replica)
-                && (replica.getPhase() != Phase.WHOLE
-                        || disk.trustsTimedProofs()
-                        || replica.isStartRecordedByAllPeers());
+    boolean trustsTimedProofs() {
+        return disk.trustsTimedProofs();
     }
 
     /** See {@link DiskMarkerChecks#recordContact}. */
@@ -237,8 +228,8 @@ public final class RollbackDetector {
      * Returns whether the directory has been copied since its last confirmation. The original may still run at another
      * address, and forms quorums with the peers that have not applied this one's.
      */
-    public boolean isUnconfirmedReplica() {
-        return isUnconfirmedReplica;
+    boolean isUnconfirmedCopy() {
+        return isUnconfirmedCopy;
     }
 
     /**
@@ -261,27 +252,6 @@ public final class RollbackDetector {
             return ReplicaState.REBUILD_DISCARDING;
         }
         return mayLackOlderKeyspace ? ReplicaState.UNCONFIRMED : ReplicaState.READY;
-    }
-
-    /**
-     * Returns whether the replica may have lost an epoch that none of its peers knows: a change of the schema, the roles
-     * or the ring waits for only one of two replicas, and for an only copy. The pair must then neither confirm nor
-     * complete each other. With timed proofs an only copy is trusted, since it has no peer that could attest to it.
-     */
-    public boolean mayHaveLostOnlyEpochApplication(RangeReplica replica) {
-        int replicaCount = replica.getReplicaSet().current().length;
-        return !replica.isReady()
-                && (replicaCount == 2 || (replicaCount == 1 && !disk.trustsTimedProofs()))
-                && mayHaveLostEpoch();
-    }
-
-    /**
-     * Returns whether the replica's bootstrap may have ended in an epoch that the disk has lost. It may be the only
-     * member that the quorums before and after that epoch share, so it must neither answer nor finish the bootstrap
-     * again.
-     */
-    public boolean mayHaveLostCutover(RangeReplica replica) {
-        return replica.getPhase() == Phase.BOOTSTRAPPING && mayHaveLostEpoch();
     }
 
     /**
@@ -328,7 +298,7 @@ public final class RollbackDetector {
 
     private CompletableFuture<Void> saveHistory(BootHistory newHistory) {
         history = newHistory;
-        isUnconfirmedReplica = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
+        isUnconfirmedCopy = history.isCopiedSince(recoveredHistory.confirmedBootNumber());
         isMarked = history.isProvenSince(recoveredHistory.confirmedBootNumber(), _ -> false);
         lacksEpochProof = lacksEpochProof && !isProvenByAttesters(_ -> true);
         historyWrite = store.saveRecord(BOOTS, history);

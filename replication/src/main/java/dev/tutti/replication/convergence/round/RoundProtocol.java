@@ -88,7 +88,7 @@ final class RoundProtocol {
             return ColumnCodec.encode(links, COLUMN_COUNT, (link, values) -> {
                 values[0] = link.replica.getId();
                 values[1] = link.replica.getReplicaSet().version();
-                values[2] = shard.getSourceFlags(link.replica);
+                values[2] = shard.eligibility().getSourceFlags(link.replica);
                 values[3] = link.replica.getDurableCompleteHlcTime();
                 values[4] = link.replica.getDurableWatermark();
             });

@@ -2,6 +2,7 @@ package dev.tutti.replication.convergence.round;
 
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.convergence.ConvergenceSettings;
+import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.convergence.recovery.RollbackDetector;
 import dev.tutti.replication.convergence.round.RoundProtocol.DiskEvidence;
 import dev.tutti.replication.convergence.round.RoundProtocol.RoundRequest;
@@ -40,6 +41,7 @@ public final class RoundRunner {
     private final StateStore store;
     private final ClosedTimestampPublisher closedTimestampPublisher;
     private final RollbackDetector rollbacks;
+    private final ReplicaEligibility eligibility;
     private final BooleanSupplier isRepairRequested;
     private final Runnable progressListener;
     private long roundCount;
@@ -58,6 +60,7 @@ public final class RoundRunner {
         this.store = store;
         this.closedTimestampPublisher = closedTimestampPublisher;
         this.rollbacks = rollbacks;
+        eligibility = new ReplicaEligibility(table, rollbacks);
         this.progressListener = progressListener;
     }
 
@@ -197,7 +200,7 @@ public final class RoundRunner {
     private void acceptClosedTimestamp(List<RangeReplica> replicas, long peerClosedTimestamp) {
         if (!replicas.isEmpty() && closedTimestampPublisher.acceptPeerClosedTimestamp(peerClosedTimestamp)) {
             replicas.stream()
-                    .filter(rollbacks::mayRelyOnPeerClosedTimestamp)
+                    .filter(eligibility::mayRelyOnPeerClosedTimestamp)
                     .forEach(RangeReplica::markClosedTimestampSafe);
         }
     }

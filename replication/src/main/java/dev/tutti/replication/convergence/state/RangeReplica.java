@@ -16,7 +16,6 @@ import static dev.tutti.replication.convergence.state.ReplicaColumns.STEP;
 import static dev.tutti.replication.convergence.state.ReplicaColumns.WATERMARK;
 
 import dev.tutti.cluster.metadata.ReplicaSet;
-import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
 import java.util.ArrayList;
@@ -279,31 +278,21 @@ public final class RangeReplica {
         return isRetired;
     }
 
-    public ReadReadiness getReadReadiness() {
+    /** Returns whether the state permits reads. Requests ask ReplicaEligibility, which has further conditions. */
+    public boolean isInReadableState() {
         return switch (state) {
-            case READY, BOOTSTRAP_SNAPSHOT, BOOTSTRAP_ROUNDS -> ReadReadiness.READY;
-            case PROVISIONAL -> isProvisional() ? ReadReadiness.PROVISIONAL : ReadReadiness.NOT_READY;
+            case READY, BOOTSTRAP_SNAPSHOT, BOOTSTRAP_ROUNDS -> true;
+            case PROVISIONAL -> isProvisional();
             // A read repair could find the atoms that its read saw gone, and report success without them.
-            case BOOTSTRAP_DISCARDING -> mayHoldAtoms ? ReadReadiness.NOT_READY : ReadReadiness.READY;
-            case UNCONFIRMED -> ReadReadiness.NOT_READY;
-            case REBUILD_DISCARDING, REBUILD_SNAPSHOT, REBUILD_ROUNDS -> ReadReadiness.NOT_READY;
+            case BOOTSTRAP_DISCARDING -> !mayHoldAtoms;
+            case UNCONFIRMED -> false;
+            case REBUILD_DISCARDING, REBUILD_SNAPSHOT, REBUILD_ROUNDS -> false;
         };
     }
 
-    public int getSourceFlags() {
-        if (isDiscarding() || imports.hasStale()) {
-            return 0;
-        }
-        int flags = SourceFlags.PULLABLE;
-        if (getPhase() != Phase.REBUILDING && (isReady() || isCheckedByAllObservers())) {
-            flags |= SourceFlags.INTACT;
-        }
-        if (getPhase() == Phase.WHOLE) {
-            flags |= SourceFlags.WHOLE;
-            flags |= isReady() || isProvisional() ? SourceFlags.READABLE : 0;
-            flags |= isReady() ? SourceFlags.CONFIRMED : 0;
-        }
-        return flags;
+    /** See {@link SourceFlags#PULLABLE}. */
+    public boolean isPullable() {
+        return !isDiscarding() && !imports.hasStale();
     }
 
     /** Returns whether the replica waits for anything that rounds alone cannot do. */
@@ -396,7 +385,7 @@ public final class RangeReplica {
         return true;
     }
 
-    private boolean isCheckedByAllObservers() {
+    public boolean isCheckedByAllObservers() {
         for (ReplicaLink link : links) {
             if (!link.peer.hasCheckedDisk() && !link.peer.isDeclaredDead()) {
                 return false;

@@ -8,7 +8,6 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.replication.convergence.Convergence;
-import dev.tutti.replication.convergence.ReadReadiness;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -30,13 +29,13 @@ class RangeReplicaTest {
 
         replica.startRebuild("damage", 0);
         assertThat(replica.getCompleteHlcTime()).isEqualTo(Convergence.NO_WATERMARK);
-        assertThat(replica.getSourceFlags()).isZero();
+        assertThat(replica.isPullable()).isFalse();
         assertThat(keyspace.isReady(RANGE)).isFalse();
 
         replica.finishDiscard();
         replica.finishPull(80);
-        assertThat(replica.getReadReadiness()).isEqualTo(ReadReadiness.NOT_READY);
-        assertThat(replica.getSourceFlags()).isEqualTo(SourceFlags.PULLABLE);
+        assertThat(replica.isInReadableState()).isFalse();
+        assertThat(replica.isPullable()).isTrue();
 
         replica.markConfirmed(random);
         assertThat(keyspace.isReady(RANGE)).isTrue();

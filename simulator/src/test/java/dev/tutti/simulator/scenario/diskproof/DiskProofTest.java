@@ -382,7 +382,8 @@ class DiskProofTest {
 
     private boolean admitsWrites(SimulatedNode node) {
         return getConvergence(node)
-                .canAdmitWrites(scenario.cluster.getKeyspace().id(), getRange());
+                .getEligibility()
+                .canAdmit(scenario.cluster.getKeyspace().id(), getRange());
     }
 
     private void formCluster(int nodeCount, boolean trustsTimedProofs) {
@@ -470,7 +471,7 @@ class DiskProofTest {
     private ReadReadiness getReadiness(SimulatedNode node) {
         int keyspaceId =
                 scenario.cluster.getTable(SimulatedCluster.TABLES.getFirst()).keyspaceId();
-        return getConvergence(node).getReadReadiness(keyspaceId, getRange());
+        return getConvergence(node).getEligibility().getReadReadiness(keyspaceId, getRange());
     }
 
     private static Convergence getConvergence(SimulatedNode node) {

@@ -98,7 +98,8 @@ class LostKeyspaceTest {
         int keyspaceId = restored.getMetadata().getKeyspace(LATER_KEYSPACE).id();
         Convergence convergence = restored.getDataNode().getShard(0).convergence();
         assertThat(IntStream.range(0, restored.getMetadata().getRangeCount()))
-                .allMatch(range -> convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)
-                .noneMatch(range -> convergence.canAcknowledgeWrites(keyspaceId, range));
+                .allMatch(range ->
+                        convergence.getEligibility().getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)
+                .noneMatch(range -> convergence.getEligibility().canAcknowledge(keyspaceId, range));
     }
 }

@@ -57,7 +57,7 @@ class LostReadSourceTest {
         scenario.simulation.runUntil(() -> source.isServing()
                 && source.getDataNode()
                                 .getShard(0)
-                                .convergence()
+                                .eligibility()
                                 .getReadReadiness(scenario.cluster.getKeyspace().id(), getRange(key))
                         != ReadReadiness.NOT_READY);
         assertThat(read).isNotDone();

@@ -275,7 +275,8 @@ class OldDiskAfterRingChangeTest {
         int keyspaceId = scenario.cluster.getKeyspace().id();
         Convergence convergence = node.getDataNode().getShard(0).convergence();
         assertThat(IntStream.range(0, node.getMetadata().getRangeCount()))
-                .allMatch(range -> convergence.getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)
-                .noneMatch(range -> convergence.canAcknowledgeWrites(keyspaceId, range));
+                .allMatch(range ->
+                        convergence.getEligibility().getReadReadiness(keyspaceId, range) == ReadReadiness.NOT_READY)
+                .noneMatch(range -> convergence.getEligibility().canAcknowledge(keyspaceId, range));
     }
 }

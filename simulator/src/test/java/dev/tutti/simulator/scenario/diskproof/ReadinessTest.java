@@ -58,11 +58,13 @@ class ReadinessTest {
         scenario.restart(first);
         if (!trustsTimedProofs) {
             // The peers have yet to log the start.
-            assertThat(getConvergence(first).canAdmitWrites(keyspaceId, range)).isFalse();
-            scenario.simulation.runUntil(() -> getConvergence(first).canAdmitWrites(keyspaceId, range));
+            assertThat(getConvergence(first).getEligibility().canAdmit(keyspaceId, range))
+                    .isFalse();
+            scenario.simulation.runUntil(
+                    () -> getConvergence(first).getEligibility().canAdmit(keyspaceId, range));
         }
 
-        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+        assertThat(getConvergence(first).getEligibility().canAcknowledge(keyspaceId, range))
                 .isTrue();
         assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
         scenario.simulation.await(first.call(DataNode::waitUntilReadable));
@@ -79,7 +81,7 @@ class ReadinessTest {
 
         assertThat(getReadiness(first))
                 .isEqualTo(trustsTimedProofs ? ReadReadiness.PROVISIONAL : ReadReadiness.NOT_READY);
-        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+        assertThat(getConvergence(first).getEligibility().canAcknowledge(keyspaceId, range))
                 .isEqualTo(trustsTimedProofs);
         if (!trustsTimedProofs) {
             third.start();
@@ -115,7 +117,7 @@ class ReadinessTest {
         first.start();
         scenario.simulation.runFor(SETTLE_TIME);
 
-        assertThat(getConvergence(first).canAcknowledgeWrites(keyspaceId, range))
+        assertThat(getConvergence(first).getEligibility().canAcknowledge(keyspaceId, range))
                 .isFalse();
         assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
         third.start();
@@ -189,7 +191,7 @@ class ReadinessTest {
     }
 
     private ReadReadiness getReadiness(SimulatedNode node) {
-        return getConvergence(node).getReadReadiness(keyspaceId, range);
+        return getConvergence(node).getEligibility().getReadReadiness(keyspaceId, range);
     }
 
     private static Convergence getConvergence(SimulatedNode node) {

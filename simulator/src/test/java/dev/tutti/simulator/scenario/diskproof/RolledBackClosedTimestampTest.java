@@ -215,7 +215,7 @@ class RolledBackClosedTimestampTest {
         int keyspaceId =
                 scenario.cluster.getTable(SimulatedCluster.TABLES.getFirst()).keyspaceId();
         return IntStream.range(0, scenario.cluster.getLatestMetadata().getRangeCount())
-                .filter(range -> !node.getDataNode().getShard(0).convergence().canAdmitWrites(keyspaceId, range))
+                .filter(range -> !node.getDataNode().getShard(0).eligibility().canAdmit(keyspaceId, range))
                 .boxed()
                 .toList();
     }

@@ -110,7 +110,7 @@ class AddressChangeTest {
         assertThat(original.findMember()).isNotNull();
         assertThat(original.getDataNode()
                         .getShard(0)
-                        .convergence()
+                        .eligibility()
                         .getReadReadiness(scenario.cluster.getKeyspace().id(), getRange(scenario, key)))
                 .isEqualTo(ReadReadiness.NOT_READY);
     }

@@ -31,7 +31,7 @@ class InterruptedBootstrapTest {
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().startsWith("pull."));
         scenario.simulation.runUntil(
-                () -> bootstrapping.getDataNode().getShard(0).convergence().canAdmitWrites(keyspaceId, range));
+                () -> bootstrapping.getDataNode().getShard(0).eligibility().canAdmit(keyspaceId, range));
         scenario.writeToAll(key, scenario.createValue(0, 1));
 
         bootstrapping.getMachine().killProcess();

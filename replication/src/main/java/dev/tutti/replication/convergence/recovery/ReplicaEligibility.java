@@ -1,0 +1,150 @@
+package dev.tutti.replication.convergence.recovery;
+
+import dev.tutti.replication.convergence.ReadReadiness;
+import dev.tutti.replication.convergence.state.KeyspaceReplicas;
+import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaState;
+import dev.tutti.replication.convergence.state.ReplicaState.Phase;
+import dev.tutti.replication.convergence.state.ReplicaState.Step;
+import dev.tutti.replication.convergence.state.ReplicaTable;
+import dev.tutti.replication.convergence.state.SourceFlags;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what this shard's replica of a range may count for, from its {@link ReplicaState} and the evidence about the
+ * disk; see docs/internals/disk-proofs.md. An answer holds for the current task only. For a READY range it costs one bit
+ * test. Confined to the shard's event loop.
+ */
+public record ReplicaEligibility(ReplicaTable table, RollbackDetector rollbacks) {
+    /** Returns whether an answer may count toward a read's consistency level, at least as a last resort. */
+    public boolean canRead(int keyspaceId, int range) {
+        return getReadReadiness(keyspaceId, range) != ReadReadiness.NOT_READY;
+    }
+
+    public ReadReadiness getReadReadiness(int keyspaceId, int range) {
+        return isReady(keyspaceId, range) ? ReadReadiness.READY : getReadReadiness(table.getReplica(keyspaceId, range));
+    }
+
+    public ReadReadiness getReadReadiness(@Nullable RangeReplica replica) {
+        if (replica == null || !replica.isInReadableState() || mayHaveLostCutover(replica)) {
+            return ReadReadiness.NOT_READY;
+        }
+        return replica.getState() == ReplicaState.PROVISIONAL ? ReadReadiness.PROVISIONAL : ReadReadiness.READY;
+    }
+
+    public boolean canRead(RangeReplica replica) {
+        return getReadReadiness(replica) != ReadReadiness.NOT_READY;
+    }
+
+    /** Returns whether all the ranges are {@link ReadReadiness#READY}. */
+    public boolean canReadAll(int keyspaceId, BitSet ranges) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace != null
+                && keyspace.excludeReady(ranges).stream()
+                        .allMatch(range -> getReadReadiness(keyspaceId, range) == ReadReadiness.READY);
+    }
+
+    /**
+     * Returns whether a write may be stored, even if its acknowledgement will not count. That is false until a new or
+     * rebuilding replica has discarded its old atoms: one of those could supersede a part of the write, and the discard
+     * would then leave only the rest. It is also false while the closed timestamp may be that of an old disk.
+     */
+    public boolean canAdmit(int keyspaceId, int range) {
+        if (isReady(keyspaceId, range)) {
+            return true;
+        }
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && !replica.isDiscarding() && replica.hasSafeClosedTimestamp();
+    }
+
+    /** Returns whether an acknowledgement may count toward a write's consistency level. */
+    public boolean canAcknowledge(int keyspaceId, int range) {
+        if (isReady(keyspaceId, range)) {
+            return true;
+        }
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null
+                && replica.getPhase() != Phase.REBUILDING
+                && !(replica.getPhase() == Phase.WHOLE && rollbacks.isUnconfirmedCopy())
+                && (replica.isDiscarding() ? !rollbacks.mayHaveLostEpoch() : replica.hasSafeClosedTimestamp());
+    }
+
+    /** Returns whether the replica is a full member of quorums: both its answers and its acknowledgements count. */
+    public boolean canVote(int keyspaceId, int range) {
+        return canRead(keyspaceId, range) && canAcknowledge(keyspaceId, range);
+    }
+
+    /** Returns whether this shard replicates the range, has lost its data, and has yet to get it back. */
+    public boolean isRebuilding(int keyspaceId, int range) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        return replica != null && replica.getPhase() == Phase.REBUILDING;
+    }
+
+    /** Returns the {@link SourceFlags} that peers are told. */
+    public int getSourceFlags(RangeReplica replica) {
+        Phase phase = replica.getPhase();
+        int flags = (phase == Phase.BOOTSTRAPPING || replica.getStep() != Step.ROUNDS ? SourceFlags.NO_SOURCE : 0)
+                | (replica.hasOldRows() ? SourceFlags.HAS_OLD_ROWS : 0);
+        if (!replica.isPullable()) {
+            return flags;
+        }
+        flags |= SourceFlags.PULLABLE;
+        if (phase != Phase.REBUILDING
+                && (replica.isReady() || replica.isCheckedByAllObservers())
+                && !mayHaveLostOnlyEpochApplication(replica)) {
+            flags |= SourceFlags.INTACT;
+        }
+        if (phase == Phase.WHOLE) {
+            flags |= SourceFlags.WHOLE;
+            flags |= canRead(replica) ? SourceFlags.READABLE : 0;
+            flags |= replica.isReady() ? SourceFlags.CONFIRMED : 0;
+        }
+        return flags;
+    }
+
+    /**
+     * Returns whether a peer's closed timestamp lets the replica admit writes. A whole replica's acknowledgement counts
+     * toward a quorum, so that needs every peer, unless timed proofs are trusted. No quorum relies on any other replica
+     * alone.
+     */
+    public boolean mayRelyOnPeerClosedTimestamp(RangeReplica replica) {
+        return !table.isAwaitingEpochConfirmation(replica)
+                && (replica.getPhase() != Phase.WHOLE
+                        || rollbacks.trustsTimedProofs()
+                        || replica.isStartRecordedByAllPeers());
+    }
+
+    /** Returns whether the replica's links may omit a member of a replica set that the disk has lost. */
+    public boolean mayBeInObsoleteReplicaSet(RangeReplica replica) {
+        return table.isAwaitingEpochConfirmation(replica)
+                || mayHaveLostOnlyEpochApplication(replica)
+                || mayHaveLostCutover(replica);
+    }
+
+    /**
+     * Returns whether the replica may have lost an epoch that none of its peers knows: a change of the schema, the roles
+     * or the ring waits for only one of two replicas, and for a sole replica. The pair must then neither confirm nor
+     * complete each other. With timed proofs a sole replica is trusted, since it has no peer that could attest to it.
+     */
+    private boolean mayHaveLostOnlyEpochApplication(RangeReplica replica) {
+        int replicaCount = replica.getReplicaSet().current().length;
+        return !replica.isReady()
+                && (replicaCount == 2 || (replicaCount == 1 && !rollbacks.trustsTimedProofs()))
+                && rollbacks.mayHaveLostEpoch();
+    }
+
+    /**
+     * Returns whether the replica's bootstrap may have ended in an epoch that the disk has lost. It may be the only
+     * member that the quorums before and after that epoch share, so it must neither answer nor finish the bootstrap
+     * again.
+     */
+    private boolean mayHaveLostCutover(RangeReplica replica) {
+        return replica.getPhase() == Phase.BOOTSTRAPPING && rollbacks.mayHaveLostEpoch();
+    }
+
+    private boolean isReady(int keyspaceId, int range) {
+        KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
+        return keyspace != null && keyspace.isReady(range);
+    }
+}
