@@ -2,6 +2,7 @@ package dev.tutti.cluster.log;
 
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -242,7 +243,8 @@ public final class MetadataLease {
 
         boolean hasEnded(long nowNanos) {
             var acceptorIds = context.log().getHead().getAcceptorIds();
-            return 2 * acceptorIds.stream().filter(answeredIds::contains).count() > acceptorIds.size()
+            return QuorumPolicy.isMajority(
+                            acceptorIds.stream().filter(answeredIds::contains).count(), acceptorIds.size())
                     || nowNanos - startNanos >= context.toNanos(CONFIRMATION_TIMEOUT_INTERVALS);
         }
     }

@@ -53,6 +53,10 @@ public final class QuorumPolicy {
         return memberCount / 2 + 1;
     }
 
+    public static boolean isMajority(long count, int memberCount) {
+        return count >= getMajorityCount(memberCount);
+    }
+
     /** Returns the size of the smallest subset that shares a member with every majority. */
     public static int getIntersectionCount(int memberCount) {
         return memberCount - getMajorityCount(memberCount) + 1;

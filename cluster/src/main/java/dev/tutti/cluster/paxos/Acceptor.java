@@ -5,6 +5,7 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteRequest;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import dev.tutti.core.runtime.Endpoint;
@@ -188,8 +189,9 @@ public final class Acceptor {
             ClusterMetadata base, IntPredicate isOther, List<Integer> confirmingIds) {
         List<Integer> otherIds =
                 base.getAcceptorIds().stream().filter(isOther::test).toList();
-        int requiredCount =
-                Math.min(otherIds.size(), base.getAcceptorIds().size() - PaxosProtocol.getMajority(base) + 1);
+        int requiredCount = Math.min(
+                otherIds.size(),
+                QuorumPolicy.getIntersectionCount(base.getAcceptorIds().size()));
         return otherIds.stream().filter(confirmingIds::contains).count() >= requiredCount;
     }
 

@@ -1,5 +1,7 @@
 package dev.tutti.cluster.paxos;
 
+import static dev.tutti.cluster.metadata.QuorumPolicy.isMajority;
+
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -42,12 +44,13 @@ final class AcceptorFence {
      */
     static boolean coversEveryMajority(int acceptorCount, long lostCount, List<VoteResponse> peerResponses) {
         boolean haveAllResponded = peerResponses.size() + lostCount == acceptorCount - 1;
-        return (haveAllResponded && lostCount <= acceptorCount / 2) || countUnfenced(peerResponses) > acceptorCount / 2;
+        return (haveAllResponded && !isMajority(lostCount, acceptorCount))
+                || isMajority(countUnfenced(peerResponses), acceptorCount);
     }
 
     /** Returns whether a peer that has its votes can attest to this acceptor, and a majority would then be up. */
     static boolean canBeAttested(int acceptorCount, List<VoteResponse> peerResponses) {
-        return countUnfenced(peerResponses) > 0 && peerResponses.size() >= acceptorCount / 2;
+        return countUnfenced(peerResponses) > 0 && isMajority(peerResponses.size() + 1L, acceptorCount);
     }
 
     /**
@@ -56,7 +59,7 @@ final class AcceptorFence {
      */
     static boolean mayVoteAtNewAddress(int acceptorCount, long lostCount, List<VoteResponse> peerResponses) {
         return coversEveryMajority(acceptorCount, lostCount, peerResponses)
-                && countUnfenced(peerResponses) <= acceptorCount / 2;
+                && !isMajority(countUnfenced(peerResponses), acceptorCount);
     }
 
     /** @param recovered this acceptor's vote, merged with those of its peers */

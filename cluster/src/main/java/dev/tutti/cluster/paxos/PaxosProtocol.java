@@ -3,6 +3,7 @@ package dev.tutti.cluster.paxos;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
@@ -44,7 +45,7 @@ final class PaxosProtocol {
     private PaxosProtocol() {}
 
     static int getMajority(ClusterMetadata base) {
-        return base.getAcceptorIds().size() / 2 + 1;
+        return QuorumPolicy.getMajorityCount(base.getAcceptorIds().size());
     }
 
     /** Returns the state of each acceptor that answers, without asking for a vote. */

@@ -2,6 +2,7 @@ package dev.tutti.cluster.placement;
 
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +24,7 @@ public final class AcceptorSelector {
             Collection<NodeInfo> members, List<Integer> incumbentIds, Predicate<NodeInfo> isDown) {
         List<NodeInfo> candidates = listCandidates(members, incumbentIds, isDown);
         List<NodeInfo> selected = selectAmong(candidates, incumbentIds, isDown);
-        if (2 * selected.stream().filter(isDown).count() > selected.size()) {
+        if (QuorumPolicy.isMajority(selected.stream().filter(isDown).count(), selected.size())) {
             selected = selectLiveMajority(members, candidates, selected, incumbentIds, isDown);
         }
         return selected.stream().map(NodeInfo::id).sorted().toList();

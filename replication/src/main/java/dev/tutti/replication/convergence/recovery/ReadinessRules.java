@@ -99,8 +99,7 @@ public final class ReadinessRules {
                 readableCount++;
             }
         }
-        return readableCount
-                < QuorumPolicy.getMajorityCount(replica.getReplicaSet().current().length);
+        return !QuorumPolicy.isMajority(readableCount, replica.getReplicaSet().current().length);
     }
 
     /**
