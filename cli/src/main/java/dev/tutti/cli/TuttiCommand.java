@@ -4,6 +4,7 @@ import dev.tutti.bench.BenchCommand;
 import dev.tutti.cli.admin.CancelMoveCommand;
 import dev.tutti.cli.admin.ClearDataLossCommand;
 import dev.tutti.cli.admin.DecommissionCommand;
+import dev.tutti.cli.admin.FoundCommand;
 import dev.tutti.cli.admin.MaintenanceCommand;
 import dev.tutti.cli.admin.NodeActionCommand;
 import dev.tutti.cli.admin.RemoveNodeCommand;
@@ -41,6 +42,7 @@ public final class TuttiCommand {
             NodeCommand.class,
             ClusterCommand.class,
             InitCommand.class,
+            FoundCommand.class,
             ShellCommand.class,
             BenchCommand.class,
             StatusCommand.class,

@@ -5,7 +5,6 @@ import dev.tutti.cluster.admission.AdmissionService;
 import dev.tutti.cluster.admission.DataLossRecorder;
 import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.admission.DirectoryCopyCheck;
-import dev.tutti.cluster.admission.ForeignClusterCheck;
 import dev.tutti.cluster.admission.MemberReporter;
 import dev.tutti.cluster.admission.NodeStartup;
 import dev.tutti.cluster.admission.RackCheck;
@@ -77,7 +76,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final LateChangeDetector lateChanges;
     private final MetadataLease lease;
     private final Gossiper gossiper;
-    private final ForeignClusterCheck foreignClusterCheck;
     private final SoleAcceptorGuard soleAcceptorGuard;
     private final Acceptor acceptor;
     private final Relocator relocator;
@@ -114,9 +112,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         lease = new MetadataLease(context, fetcher, marker);
         broadcaster = new EpochBroadcaster(context, fetcher, lease, livenessTable::isAlive);
         epochApplications = new EpochApplicationWaiter(context, broadcaster, livenessTable::isAlive);
-        foreignClusterCheck =
-                new ForeignClusterCheck(context, settings.seeds(), startKind, termination::completeExceptionally);
-        gossiper = new Gossiper(context, fetcher, lease, livenessTable, time, foreignClusterCheck);
+        gossiper = new Gossiper(context, fetcher, lease, livenessTable, time);
         time.getClusterClock()
                 .setPauseListener(() -> loop.execute(() -> {
                     lease.expire();
@@ -180,9 +176,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     /**
      * Founds, joins or rejoins a cluster, keeping its files in directory. Call it on the control loop.
      * Fails with {@link MembershipException} if it may not be a member, or if it needs a seed and none answers.
-     *
-     * @param relocationListener gets the member if its start has to wait for an epoch that records its address or shard
-     *     count. That epoch may depend on the removal of a lost acceptor or on {@link #trustVotes}, which already work.
      */
     public static CompletableFuture<ClusterMember> start(
             EventLoop controlLoop,
@@ -192,16 +185,16 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             DiskMarker marker,
             ClusterSettings settings,
             int shardCount,
-            Consumer<ClusterMember> relocationListener) {
+            StartupListener listener) {
         return new NodeStartup(controlLoop, rpc, fileSystem, directory, settings, shardCount)
-                .run(marker)
+                .run(marker, listener)
                 .thenCompose(startup -> {
                     var dataLossFile = new DurableFile(controlLoop, fileSystem, directory.resolve("data-loss"));
                     return DirectoryCopyCheck.requireStoppedOriginal(
                                     controlLoop, fileSystem, directory, startup, settings.confirmations())
                             .thenCompose(
                                     _ -> new ClusterMember(controlLoop, rpc, settings, startup, marker, dataLossFile)
-                                            .startMember(settings, relocationListener));
+                                            .startMember(settings, listener));
                 });
     }
 
@@ -243,17 +236,15 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         removals.setHeldRangeSource(source);
     }
 
-    private CompletableFuture<ClusterMember> startMember(
-            ClusterSettings settings, Consumer<ClusterMember> relocationListener) {
+    private CompletableFuture<ClusterMember> startMember(ClusterSettings settings, StartupListener listener) {
         return RackCheck.requireRack(context, fetcher, localNode, settings)
                 .thenCompose(_ -> relocator.requireNoRunningCopy())
-                .thenCompose(_ -> startProtocols(relocationListener));
+                .thenCompose(_ -> startProtocols(listener));
     }
 
-    private CompletableFuture<ClusterMember> startProtocols(Consumer<ClusterMember> relocationListener) {
+    private CompletableFuture<ClusterMember> startProtocols(StartupListener listener) {
         AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard, removals);
         MemberReporter.start(context, proposer, removals, dataLosses);
-        foreignClusterCheck.startSeedProbes();
         Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
         CreationTimeCorrector.start(context, proposer, livenessTable::isAlive, time);
@@ -266,7 +257,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             LOGGER.debug("node {} is {}", nodeId, status);
             maintenance.scheduleCheck();
         });
-        return gossiper.start().thenCompose(_ -> relocate(relocationListener)).thenApply(_ -> {
+        return gossiper.start().thenCompose(_ -> relocate(listener)).thenApply(_ -> {
             if (!isMember(getMetadata())) {
                 throw NodeStartup.createExclusion(getMetadata());
             }
@@ -275,9 +266,9 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         });
     }
 
-    private CompletableFuture<Void> relocate(Consumer<ClusterMember> relocationListener) {
+    private CompletableFuture<Void> relocate(StartupListener listener) {
         if (relocator.isOutdated(getMetadata())) {
-            relocationListener.accept(this);
+            listener.handleRelocation(this);
         }
         return relocator.relocate();
     }

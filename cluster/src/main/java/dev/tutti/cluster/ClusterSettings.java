@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's membership settings.
  *
- * @param seeds addresses to join through; the first founds the cluster once all the others report that they are empty
+ * @param seeds addresses to join through; all must be empty for one of them to found a cluster
  * @param replacedAddress if not null, an empty disk takes over the member last seen at this address, which may be the
  *     node's own; ignored once the disk belongs to a member
  * @param rangeCount a power of two; only the founder's value counts
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param trustsTimedDiskProofs whether a peer's recent log position, or a minute's wait for absent acceptors, proves a
  *     restarted disk. A rebooted node then serves and votes while another replica is down. Off by default, because an
  *     old disk image passes these proofs; turn it on only where none is ever restored. See journal/bugs/disk-proofs/unnoticed-old-disk.md
+ * @param autoFound whether the first seed founds a cluster without {@code tutti found}, which saves that step. Off by
+ *     default, because seeds that have lost their disks would found a second cluster; turn it on only for tests and
+ *     throwaway clusters. See journal/design/explicit-founding.md
  */
 public record ClusterSettings(
         String clusterName,
@@ -32,6 +35,7 @@ public record ClusterSettings(
         Duration maxClockOffset,
         int maxProtocolVersion,
         boolean trustsTimedDiskProofs,
+        boolean autoFound,
         OperatorConfirmations confirmations) {
     public static final int MAX_RANGE_COUNT = 1 << 16;
 
@@ -47,6 +51,7 @@ public record ClusterSettings(
             Duration.ofSeconds(1),
             ProtocolVersions.SUPPORTED.newest(),
             false,
+            false,
             OperatorConfirmations.NONE);
 
     public ClusterSettings {
@@ -59,6 +64,11 @@ public record ClusterSettings(
                     + "probeInterval=" + probeInterval + " and maxClockOffset=" + maxClockOffset + " must be positive");
         }
         seeds = List.copyOf(seeds);
+    }
+
+    /** Returns the duration of a number of probe intervals. */
+    public long toNanos(double intervalCount) {
+        return (long) (intervalCount * probeInterval.toNanos());
     }
 
     /** Returns these settings for one node. An empty seed list means that the node is its own seed. */
@@ -75,6 +85,7 @@ public record ClusterSettings(
                 maxClockOffset,
                 maxProtocolVersion,
                 trustsTimedDiskProofs,
+                autoFound,
                 confirmations);
     }
 
@@ -91,6 +102,7 @@ public record ClusterSettings(
                 maxClockOffset,
                 maxProtocolVersion,
                 newTrustsTimedDiskProofs,
+                autoFound,
                 confirmations);
     }
 
@@ -107,6 +119,7 @@ public record ClusterSettings(
                 maxClockOffset,
                 newMaxProtocolVersion,
                 trustsTimedDiskProofs,
+                autoFound,
                 confirmations);
     }
 
@@ -123,6 +136,7 @@ public record ClusterSettings(
                 maxClockOffset,
                 maxProtocolVersion,
                 trustsTimedDiskProofs,
+                autoFound,
                 newConfirmations);
     }
 }

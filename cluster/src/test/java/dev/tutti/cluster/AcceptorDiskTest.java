@@ -251,24 +251,6 @@ class AcceptorDiskTest {
     }
 
     @Test
-    void stopsSoleSeedThatIsEmptiedAfterItHasLeft() {
-        cluster = TestCluster.start(1);
-        Node seed = cluster.get(0);
-        List<String> seeds = List.of(seed.getAddress());
-        Node member = cluster.addNode("rack1").start(seeds, null);
-        cluster.runForSeconds(10);
-        decommissionNode(seed);
-        seed.machine.losePower();
-        seed.machine.getDisk().erase();
-
-        var termination = seed.start(seeds, null).getService().getTermination();
-        cluster.runForSeconds(2);
-
-        assertThat(termination).isDone();
-        assertThat(cluster.waitForFailure(termination)).hasMessageContaining("--seeds " + member.getAddress());
-    }
-
-    @Test
     void keepsFounderRunningWhenYoungerClusterNamesItAsSeed() {
         cluster = TestCluster.start(1);
         cluster.runForSeconds(5);

@@ -13,18 +13,6 @@ class ClusterKnownIssuesTest {
     private final TestCluster cluster = TestCluster.start(3);
 
     @Test
-    @ExpectedFailure("the seed serves a second cluster")
-    void foundsNoSecondClusterAfterSoleSeedLosesItsDisk() {
-        Node seed = cluster.get(0);
-        cluster.isolate(List.of(seed));
-
-        startWithEmptyDisk(seed);
-        cluster.runForSeconds(60);
-
-        assertThat(seed.isServing()).as("the seed serves a second cluster").isFalse();
-    }
-
-    @Test
     @ExpectedFailure("termination of the removed node")
     void stopsNodeThatWasRemovedWhileCutOff() {
         Node removed = cluster.get(2);
@@ -52,26 +40,6 @@ class ClusterKnownIssuesTest {
 
         assertThat(replaced.getService().getTermination())
                 .as("termination of the replaced node")
-                .isDone();
-    }
-
-    @Test
-    @ExpectedFailure("termination of the second founder")
-    void stopsSecondClusterWithKeyspaceOnceMajorityOfFirstReachesIt() {
-        Node seed = cluster.get(0);
-        seed.propose(TestMetadata.createKeyspace("music", 3));
-        Node joiner = cluster.addNode("rack1");
-        cluster.isolate(List.of(seed, joiner));
-        startWithEmptyDisk(seed);
-        joiner.start(List.of(seed.getAddress()), null).getService();
-        assertThat(seed.propose(TestMetadata.createKeyspace("music", 2)).getNodes())
-                .hasSize(2);
-
-        cluster.simulation.getNetwork().heal();
-        cluster.runForSeconds(60);
-
-        assertThat(seed.getService().getTermination())
-                .as("termination of the second founder")
                 .isDone();
     }
 
@@ -106,11 +74,5 @@ class ClusterKnownIssuesTest {
         assertThat(grown.simulation.await(restored.getService().confirmLatestEpoch(epoch)))
                 .as("confirmation of the old epoch")
                 .isFalse();
-    }
-
-    private static void startWithEmptyDisk(Node seed) {
-        seed.machine.losePower();
-        seed.machine.getDisk().erase();
-        seed.start(List.of(seed.getAddress()), null);
     }
 }

@@ -156,28 +156,6 @@ class MembershipTest {
     }
 
     @Test
-    void stopsWipedSeedThatFoundedSecondCluster() {
-        TestCluster cluster = TestCluster.start(3);
-        Node seed = wipe(cluster.get(0)).start(List.of(), null);
-
-        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
-        assertThat(cluster.get(1).getService().getTermination()).isNotDone();
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {3, 9})
-    void stopsFounderOfSecondClusterThatRestartsWithSeedOfFirstOne(int nodeCount) {
-        TestCluster cluster = TestCluster.start(nodeCount);
-        Node seed = wipe(cluster.get(0)).start(List.of(), null);
-        var _ = cluster.waitForFailure(seed.getService().getTermination());
-        seed.machine.losePower();
-
-        seed.start(List.of(cluster.get(1).getAddress()), null);
-
-        assertThat(cluster.waitForFailure(seed.getService().getTermination())).hasMessageContaining("--replace");
-    }
-
-    @Test
     void endsStartupOfJoinerWhoseSeedHasLeft() {
         TestCluster cluster = TestCluster.start(3);
         Node seed = cluster.get(2);
@@ -206,41 +184,6 @@ class MembershipTest {
     }
 
     @Test
-    void stopsEverySeedAfterAllHaveLostTheirDisks() {
-        TestCluster cluster = TestCluster.start(6);
-        List<Node> seeds = cluster.nodes.subList(0, 3);
-        cluster.isolate(seeds);
-        seeds.forEach(seed -> wipe(seed).start());
-        seeds.forEach(Node::getService);
-
-        cluster.simulation.getNetwork().heal();
-        cluster.runForSeconds(10);
-
-        assertThat(seeds)
-                .allSatisfy(
-                        seed -> assertThat(seed.getService().getTermination()).isCompletedExceptionally());
-        assertThat(cluster.get(3).getService().getTermination()).isNotDone();
-    }
-
-    @Test
-    void stopsEverySeedThatWasDownWithinOneProbeInterval() {
-        TestCluster cluster = TestCluster.start(4);
-        List<Node> seeds = cluster.nodes.subList(0, 3);
-        seeds.forEach(MembershipTest::wipe);
-        cluster.runForSeconds(30);
-
-        seeds.forEach(Node::start);
-        seeds.forEach(Node::getService);
-        cluster.simulation.runUntil(() -> seeds.stream()
-                .anyMatch(seed -> seed.getService().getTermination().isDone()));
-        cluster.simulation.runFor(Duration.ofMillis(1100));
-
-        assertThat(seeds)
-                .allSatisfy(
-                        seed -> assertThat(seed.getService().getTermination()).isCompletedExceptionally());
-    }
-
-    @Test
     void keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne() {
         TestCluster cluster = TestCluster.start(2);
         Node leftover = cluster.get(1);
@@ -254,28 +197,6 @@ class MembershipTest {
 
         assertThat(founder.getService().getTermination()).isNotDone();
         assertThat(cluster.get(2).getService().getTermination()).isNotDone();
-    }
-
-    /** Without a keyspace, the founder is indistinguishable from a seed that lost its disk and then admitted a node. */
-    @Test
-    void stopsFounderOfClusterWithoutKeyspaceOnlyWhileNodeOfOlderClusterRuns() {
-        TestCluster cluster = TestCluster.start(2);
-        Node obsoleteNode = cluster.get(1);
-        obsoleteNode.machine.losePower();
-        Node founder = wipe(cluster.get(0)).start(List.of(), null);
-        cluster.addNode("rack1").start(List.of(founder.getAddress()), null).getService();
-
-        obsoleteNode.start();
-        assertThat(cluster.waitForFailure(founder.getService().getTermination()))
-                .hasMessageContainingAll(obsoleteNode.getAddress(), "stop that node if its cluster is obsolete");
-
-        obsoleteNode.machine.losePower();
-        founder.machine.killProcess();
-        founder.start(List.of(), null);
-        cluster.runForSeconds(10);
-
-        assertThat(founder.getService().getTermination()).isNotDone();
-        assertThat(founder.propose(createKeyspace("music", 2)).getNodes()).hasSize(2);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tutti.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
+import dev.tutti.cluster.admission.SeedClient;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.marker.DiskMarker;
@@ -34,7 +35,7 @@ final class TestCluster {
     private static final int SEED_COUNT = 3;
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-    final class Node {
+    final class Node implements StartupListener {
         final SimulatedMachine machine;
         String rack;
         int protocolVersion = ClusterSettings.DEFAULT.maxProtocolVersion();
@@ -43,6 +44,7 @@ final class TestCluster {
         SimulatedProcess process;
         CompletableFuture<ClusterService> startup = new CompletableFuture<>();
         ClusterMember relocatingMember;
+        SeedClient seedClient;
 
         private Node(String address, String rack) {
             machine = simulation.addMachine(address);
@@ -70,6 +72,7 @@ final class TestCluster {
                     second,
                     protocolVersion,
                     trustsTimedDiskProofs,
+                    autoFound,
                     confirmations);
             var fileSystem = process.getFileSystem();
             startup = Futures.callOn(
@@ -82,7 +85,7 @@ final class TestCluster {
                                     DiskMarker.createVolatile(),
                                     nodeSettings,
                                     2,
-                                    member -> relocatingMember = member))
+                                    this))
                     .thenApply(service -> {
                         recordEpoch(service.getMetadata());
                         service.addMetadataListener(TestCluster.this::recordEpoch);
@@ -92,6 +95,16 @@ final class TestCluster {
                         return service;
                     });
             return this;
+        }
+
+        @Override
+        public void handleRelocation(ClusterMember member) {
+            relocatingMember = member;
+        }
+
+        @Override
+        public void handleSeedWait(SeedClient newSeedClient) {
+            seedClient = newSeedClient;
         }
 
         boolean isServing() {
@@ -127,6 +140,7 @@ final class TestCluster {
 
     final Simulation simulation;
     final List<Node> nodes = new ArrayList<>();
+    boolean autoFound = true;
     private final int rangeCount;
     private final Map<String, Long> hashesByEpoch = new HashMap<>();
 

@@ -217,7 +217,16 @@ class FormatCompatibilityTest {
     private Configuration configureNode(String address) {
         String dataDirectory = directory.resolve("data").toString();
         return Configuration.load(
-                null, Map.of("listen_address", address, "data_directory", dataDirectory, "warm_up_timeout", "0s"));
+                null,
+                Map.of(
+                        "listen_address",
+                        address,
+                        "data_directory",
+                        dataDirectory,
+                        "warm_up_timeout",
+                        "0s",
+                        "cluster.auto_found",
+                        "true"));
     }
 
     private static String findFreePort(String address) throws IOException {

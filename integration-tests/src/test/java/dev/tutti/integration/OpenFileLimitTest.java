@@ -34,6 +34,7 @@ class OpenFileLimitTest {
                         "--listen-address=" + address,
                         "--data-directory=" + directory.resolve("data"),
                         "--set=shards=1",
+                        "--set=cluster.auto_found=true",
                         "--set=warm_up_timeout=0s",
                         "--set=client.login_timeout=10m"))
                 .redirectErrorStream(true)

@@ -21,6 +21,7 @@ class StartHostTest {
         Process node = createCommand("\uFEFF# The fleet\r\n\r\n" + address + " east # the seed")
                 .start();
         try {
+            CommandResult.runTutti(List.of("found", "--host=" + address)).assertSuccess("founded");
             TestCluster.awaitCondition("the node serves")
                     .failFast(() -> !node.isAlive())
                     .untilAsserted(() -> CommandResult.runTutti(List.of("status", "--host=" + address))

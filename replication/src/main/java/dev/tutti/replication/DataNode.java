@@ -2,6 +2,7 @@ package dev.tutti.replication;
 
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
@@ -29,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -79,11 +79,9 @@ public final class DataNode {
 
     /**
      * Joins or founds the cluster, then starts the shards. The node serves as a replica when the future completes.
-     *
-     * @param relocationListener see {@link ClusterMember#start}
      */
     public static CompletableFuture<DataNode> start(
-            NodeEnvironment environment, NodeSettings settings, Consumer<ClusterMember> relocationListener) {
+            NodeEnvironment environment, NodeSettings settings, StartupListener startupListener) {
         EventLoop controlLoop = environment.control().eventLoop();
         return Futures.callOn(controlLoop, () -> {
             var rpc = new Rpc(controlLoop, environment.control().transport());
@@ -95,7 +93,7 @@ public final class DataNode {
                             environment.marker(),
                             settings.cluster(),
                             environment.shards().size(),
-                            relocationListener)
+                            startupListener)
                     .thenCompose(cluster -> {
                         environment
                                 .clusterIdListener()

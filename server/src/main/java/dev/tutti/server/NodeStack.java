@@ -1,7 +1,7 @@
 package dev.tutti.server;
 
-import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
@@ -99,7 +99,7 @@ public final class NodeStack implements AutoCloseable {
 
     /** Opens the internode port, joins the cluster and recovers the data. */
     public CompletableFuture<Services> startServices(
-            FileSystem fileSystem, Path dataDirectory, Consumer<ClusterMember> relocationListener) throws IOException {
+            FileSystem fileSystem, Path dataDirectory, StartupListener startupListener) throws IOException {
         network.listen();
         marker = isMarkerDisabled
                 ? DiskMarker.createVolatile()
@@ -119,7 +119,7 @@ public final class NodeStack implements AutoCloseable {
                 dataDirectory,
                 marker,
                 network::setClusterId);
-        return DataNode.start(environment, configuration.dataNode(), relocationListener)
+        return DataNode.start(environment, configuration.dataNode(), startupListener)
                 .thenApplyAsync(this::createServices, getControlLoop());
     }
 

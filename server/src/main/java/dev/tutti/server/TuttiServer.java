@@ -7,6 +7,8 @@ import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.StartKind;
+import dev.tutti.cluster.StartupListener;
+import dev.tutti.cluster.admission.SeedClient;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
@@ -14,6 +16,7 @@ import dev.tutti.replication.DataNode;
 import dev.tutti.server.NodeStack.Services;
 import dev.tutti.server.admin.AdminServer;
 import dev.tutti.server.admin.AdminTarget;
+import dev.tutti.server.api.AdminEndpoint.FoundingResult;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.ProcessState;
@@ -49,14 +52,11 @@ import org.slf4j.LoggerFactory;
  * One running node, through the states of {@link ProcessState}. A life-cycle thread starts it, does its periodic
  * blocking work, and shuts it down. Thread-safe.
  */
-public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts {
+public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts, StartupListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
     private static final Duration CLOCK_CHECK_TIMEOUT = Duration.ofSeconds(5);
-
-    /** Within this many probe intervals, a reachable cluster that has a member at this address probes it. Its first probe may only open the connection. */
-    private static final int FOREIGN_PROBE_INTERVALS = 3;
 
     private static final Duration DRAIN_CHECK_INTERVAL = Duration.ofMillis(50);
 
@@ -83,6 +83,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private volatile ProcessState state = ProcessState.STARTING;
     private volatile @Nullable Member member;
     private volatile @Nullable Relocation relocation;
+    private volatile @Nullable SeedClient seedClient;
     private volatile @Nullable ClientListener clientListener;
     private volatile long usableDiskBytes;
 
@@ -140,7 +141,13 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         }
     }
 
-    private void recordRelocation(ClusterMember cluster) {
+    @Override
+    public void handleSeedWait(SeedClient newSeedClient) {
+        seedClient = newSeedClient;
+    }
+
+    @Override
+    public void handleRelocation(ClusterMember cluster) {
         List<String> warnings =
                 List.of("waits for the metadata acceptors to record its address or shard count; see its log");
         relocation = new Relocation(
@@ -153,8 +160,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
             new AdminServer(configuration.admin(), stack.getTls(), stack.getAuthenticator(), this)
                     .listen(stack.getControlLoop(), configuration.node().listenAddress());
-            CompletableFuture<Services> services =
-                    stack.startServices(fileSystem, dataDirectory.getPath(), this::recordRelocation);
+            CompletableFuture<Services> services = stack.startServices(fileSystem, dataDirectory.getPath(), this);
             Thread.ofPlatform().name("tutti-life-cycle").start(() -> runLifeCycle(services));
             Thread.ofPlatform().daemon().name("tutti-credentials").start(this::reloadCredentialsUntilStopped);
         } catch (IOException | RuntimeException e) {
@@ -256,6 +262,17 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     }
 
     @Override
+    public CompletableFuture<FoundingResult> foundCluster() {
+        if (member != null || relocation != null) {
+            return CompletableFuture.completedFuture(
+                    new FoundingResult(true, getClusterForRemoval().getStartKind() == StartKind.FOUNDED, ""));
+        }
+        SeedClient current = seedClient;
+        return (current == null ? CompletableFuture.completedFuture(false) : current.requestFounding())
+                .thenApply(_ -> new FoundingResult(false, false, describeStartup()));
+    }
+
+    @Override
     public NodeMonitor getMonitor() {
         return requireMember().monitor();
     }
@@ -289,9 +306,15 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     private Member requireMember() {
         Member current = member;
         if (current == null) {
-            throw new AdminException("the node is still joining its cluster or recovering its data; see its log");
+            throw new AdminException(describeStartup());
         }
         return current;
+    }
+
+    private String describeStartup() {
+        return Optional.ofNullable(seedClient)
+                .flatMap(SeedClient::findWaitCause)
+                .orElse("the node is still joining its cluster or recovering its data; see its log");
     }
 
     private void runLifeCycle(CompletableFuture<Services> services) {
@@ -322,7 +345,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     /** Returns when the node is to stop. */
     private void serve(Services services) throws IOException {
         var cluster = services.dataNode().getCluster();
-        long memberStartNanos = System.nanoTime();
         LOGGER.info(
                 "{} as node {} at epoch {}",
                 cluster.getStartKind(),
@@ -350,7 +372,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 CLOCK_CHECK_TIMEOUT,
                 () -> cluster.getTimeService().isClockTrusted()
                         && cluster.getTimeService().getClusterClock().isSet());
-        waitForForeignProbe(cluster, memberStartNanos);
         ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
         // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
         stack.getControlLoop().execute(() -> stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD));
@@ -359,18 +380,6 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
             heapTuner.tuneHeap();
             usableDiskBytes = fileSystem.getUsableBytes(dataDirectory.getPath());
         }
-    }
-
-    /** A cluster without keyspaces may be that of seeds which lost their disks, and which the first cluster's probes stop. */
-    private void waitForForeignProbe(ClusterService cluster, long memberStartNanos) {
-        Duration timeout = configuration
-                .dataNode()
-                .cluster()
-                .probeInterval()
-                .multipliedBy(FOREIGN_PROBE_INTERVALS)
-                .minusNanos(System.nanoTime() - memberStartNanos);
-        var _ = stopSignal.waitUntil(
-                timeout, () -> !cluster.getMetadata().getKeyspaces().isEmpty());
     }
 
     private void warmUp(NodeMonitor monitor, ClusterService cluster, CompletableFuture<?> readability) {

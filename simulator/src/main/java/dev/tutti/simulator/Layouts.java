@@ -120,6 +120,7 @@ public final class Layouts {
                 MAX_CLOCK_OFFSET,
                 ClusterSettings.DEFAULT.maxProtocolVersion(),
                 defaults.trustsTimedDiskProofs(),
+                defaults.autoFound(),
                 new OperatorConfirmations(true, false));
     }
 

@@ -5,6 +5,7 @@ import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Login;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.AdminJson;
 import dev.tutti.server.security.ClusterCredentials;
 import java.io.IOException;
@@ -125,11 +126,17 @@ public final class LocalCluster {
         return nodes.getLast();
     }
 
-    /** Starts the nodes that are not running, and returns once every node sees all of them as healthy. */
+    /** Starts the nodes that are not running, founds a new cluster, and returns once every node sees all of them as healthy. */
     public void start() throws IOException, InterruptedException {
+        // Seeds that have lost their data must not found a second cluster beside the other nodes.
+        if (nodes.stream().noneMatch(LocalNode::hasMetadata)) {
+            launch(nodes);
+            waitForNodes(List.of(nodes.getFirst()), nodes, "found the cluster", LocalCluster::tryFoundCluster);
+        }
         start(nodes);
         List<String> addresses = nodes.stream().map(LocalNode::getAddress).toList();
         waitForNodes(
+                nodes,
                 nodes,
                 "see the others as healthy",
                 client -> client.call(AdminEndpoint.STATUS).nodes().stream()
@@ -140,12 +147,25 @@ public final class LocalCluster {
 
     /** Starts those of {@code selectedNodes} that are not running, and returns once their client ports are open. */
     public static void start(List<LocalNode> selectedNodes) throws IOException, InterruptedException {
+        launch(selectedNodes);
+        waitForNodes(selectedNodes, selectedNodes, "open its client port", AdminClient::isReady);
+    }
+
+    private static void launch(List<LocalNode> selectedNodes) throws IOException {
         for (LocalNode node : selectedNodes) {
             if (!node.isRunning()) {
                 node.launch();
             }
         }
-        waitForNodes(selectedNodes, "open its client port", AdminClient::isReady);
+    }
+
+    /** Returns whether the node is a member. Its log explains a refusal. */
+    private static boolean tryFoundCluster(AdminClient client) {
+        try {
+            return client.isReady() || client.call(AdminEndpoint.FOUND).isMember();
+        } catch (AdminException _) {
+            return false;
+        }
     }
 
     /** Sends SIGTERM, then SIGKILL to any node that outlasts the stop timeout, and returns once all have exited. */
@@ -182,12 +202,14 @@ public final class LocalCluster {
         return new LocalNode(number, directory.resolve("node" + number), launcher, settings, login);
     }
 
-    private static void waitForNodes(List<LocalNode> selectedNodes, String goal, Predicate<AdminClient> condition)
+    /** Fails as soon as one of requiredNodes exits. */
+    private static void waitForNodes(
+            List<LocalNode> selectedNodes, List<LocalNode> requiredNodes, String goal, Predicate<AdminClient> condition)
             throws InterruptedException {
         for (LocalNode node : selectedNodes) {
             try (AdminClient client = node.createAdminClient()) {
                 boolean reached = waitUntil(START_TIMEOUT, () -> {
-                    selectedNodes.forEach(LocalCluster::requireRunning);
+                    requiredNodes.forEach(LocalCluster::requireRunning);
                     return condition.test(client);
                 });
                 if (!reached) {

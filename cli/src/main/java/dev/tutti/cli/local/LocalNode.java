@@ -59,6 +59,11 @@ public final class LocalNode {
         return directory.resolve("data");
     }
 
+    /** Returns whether the node's data directory belongs to a cluster. */
+    boolean hasMetadata() {
+        return Files.exists(getDataDirectory().resolve("cluster").resolve("metadata"));
+    }
+
     public Path getLogFile() {
         return directory.resolve("log");
     }

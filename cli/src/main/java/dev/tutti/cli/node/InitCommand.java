@@ -42,8 +42,10 @@ public final class InitCommand extends Subcommand {
                 Wrote credentials for %s to %s.
                 Copy each directory under nodes/ to its host, keep the rest private, and start each node:
                   tutti node --config %s --rack RACK --data-directory DIRECTORY
+                If the cluster is new, found it once:
+                  tutti found --host %s --credentials %2$s
                 Then connect as the administrator:
-                  tutti status --host %s --credentials %2$s
+                  tutti status --host %4$s --credentials %2$s
                 """,
                 Quantities.formatCount(nodes.size(), "node"),
                 directory,

@@ -1,9 +1,11 @@
 package dev.tutti.cluster.admission;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.core.runtime.RpcMethod;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +37,21 @@ final class AdmissionProtocol {
 
     /**
      * @param snapshot encoded metadata in which the candidate is a member, if ADMITTED
-     * @param wallMicros the wall time of a seed that is no member yet; 0 if omitted
+     * @param wallMicros the seed's wall time, if EMPTY
+     * @param seeds the seed's own seeds, if EMPTY
      */
-    record AdmissionResponse(Verdict verdict, String reason, byte @Nullable [] snapshot, long wallMicros) {
+    record AdmissionResponse(
+            Verdict verdict, String reason, byte @Nullable [] snapshot, long wallMicros, List<String> seeds) {
+        AdmissionResponse {
+            seeds = requireNonNullElse(seeds, List.of());
+        }
+
         static AdmissionResponse of(Verdict verdict, String reason) {
-            return new AdmissionResponse(verdict, reason, null, 0);
+            return new AdmissionResponse(verdict, reason, null, 0, List.of());
+        }
+
+        static AdmissionResponse ofAdmission(byte[] snapshot) {
+            return new AdmissionResponse(Verdict.ADMITTED, "", snapshot, 0, List.of());
         }
     }
 

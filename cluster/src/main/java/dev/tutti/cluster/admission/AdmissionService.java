@@ -184,7 +184,7 @@ public final class AdmissionService {
     }
 
     private AdmissionResponse createAdmission() {
-        return new AdmissionResponse(Verdict.ADMITTED, "", context.log().getEncodedHead(), 0);
+        return AdmissionResponse.ofAdmission(context.log().getEncodedHead());
     }
 
     private static AdmissionResponse explainFailure(Throwable failure) {

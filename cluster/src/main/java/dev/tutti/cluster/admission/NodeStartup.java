@@ -3,6 +3,7 @@ package dev.tutti.cluster.admission;
 import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.StartKind;
+import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.change.RingChange.Candidate;
 import dev.tutti.cluster.log.DurableFile;
 import dev.tutti.cluster.log.MetadataLog;
@@ -68,7 +69,7 @@ public final class NodeStartup {
     }
 
     /** Binds marker to the disk. Fails with {@link MembershipException} if the node may not be a member. */
-    public CompletableFuture<Result> run(DiskMarker marker) {
+    public CompletableFuture<Result> run(DiskMarker marker, StartupListener listener) {
         return loop.submitBlocking(WorkClass.LOG, () -> {
                     fileSystem.createDirectories(directory);
                     // The last process may have been killed between creating or renaming an entry and syncing its
@@ -79,7 +80,7 @@ public final class NodeStartup {
                 })
                 .thenCompose(stored -> {
                     DiskIdentity identity = loadIdentity(stored);
-                    return loadSnapshot(stored, identity, marker)
+                    return loadSnapshot(stored, identity, marker, listener)
                             .thenCompose(snapshot -> finish(stored, identity, snapshot, marker));
                 });
     }
@@ -97,7 +98,8 @@ public final class NodeStartup {
         return new DiskIdentity(loop.getRandom().nextLong(), null);
     }
 
-    private CompletableFuture<byte[]> loadSnapshot(Stored stored, DiskIdentity identity, DiskMarker marker) {
+    private CompletableFuture<byte[]> loadSnapshot(
+            Stored stored, DiskIdentity identity, DiskMarker marker, StartupListener listener) {
         if (stored.metadata().content() != null) {
             return CompletableFuture.completedFuture(stored.metadata().content());
         }
@@ -107,9 +109,12 @@ public final class NodeStartup {
         // The disk id is durable before any seed hears of it, so a crash while joining resumes as the same node.
         return identityFile
                 .write(Cbor.encode(identity))
-                .thenCompose(_ -> new SeedClient(
-                                loop, rpc, settings, createCandidate(identity), identity.clusterId(), evidence)
-                        .obtainSnapshot())
+                .thenCompose(_ -> {
+                    var seedClient = new SeedClient(
+                            loop, rpc, settings, createCandidate(identity), identity.clusterId(), evidence);
+                    listener.handleSeedWait(seedClient);
+                    return seedClient.obtainSnapshot();
+                })
                 .thenCompose(snapshot -> metadataFile.write(snapshot).thenApply(_ -> snapshot));
     }
 

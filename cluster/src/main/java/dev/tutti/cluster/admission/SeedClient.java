@@ -6,11 +6,10 @@ import dev.tutti.cluster.OperatorConfirmations;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
 import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
-import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange.Candidate;
-import dev.tutti.cluster.metadata.ClusterIdentity;
+import dev.tutti.cluster.gossip.ForeignProbes;
 import dev.tutti.cluster.paxos.EpochEvidence;
-import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
@@ -20,26 +19,26 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Obtains the first metadata of a node that has none: asks the seeds in turn, until one admits or refuses it, or until
- * it may found the cluster. Confined to the control loop.
+ * it founds the cluster. A node does not report itself as empty during a pass that may end in a founding, so at most
+ * one of two such passes succeeds. Confined to the control loop, but for the public methods.
  */
-final class SeedClient {
+public final class SeedClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeedClient.class);
     private static final double MIN_RETRY_INTERVALS = 0.1;
     private static final double MAX_RETRY_INTERVALS = 2;
     private static final double RETRY_GROWTH = 1.3;
     private static final double SILENCE_TIMEOUT_INTERVALS = 300;
-
-    private record ClockReading(long wallMicros, long receiptNanos) {}
 
     private final EventLoop loop;
     private final Rpc rpc;
@@ -49,7 +48,14 @@ final class SeedClient {
     private final List<String> otherSeeds;
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final Map<String, String> loggedReasons = new HashMap<>();
-    private final Map<String, ClockReading> clockReadingsBySeed = new HashMap<>();
+    private final ClusterFounder founder;
+
+    /** The operators' requests that the next pass answers. */
+    private @Nullable CompletableFuture<Boolean> foundingRequest;
+
+    private @Nullable Cancellable retryTimer;
+    private boolean isFounding;
+    private volatile String waitDescription = "the node is asking its seeds for the cluster's metadata";
     private double retryIntervals = MIN_RETRY_INTERVALS;
     private long lastAnswerNanos;
 
@@ -71,6 +77,7 @@ final class SeedClient {
                 settings.replacedAddress(),
                 formerClusterId,
                 settings.confirmations().acceptsDataLoss());
+        founder = new ClusterFounder(loop, settings, candidate);
         otherSeeds = new ArrayList<>(settings.seeds());
         otherSeeds.removeIf(candidate.address()::equals);
         Collections.shuffle(otherSeeds, loop.getRandom());
@@ -91,21 +98,47 @@ final class SeedClient {
             return CompletableFuture.failedFuture(
                     new MembershipException(OperatorConfirmations.describeMissingStopConfirmation(replacedAddress)));
         }
-        Verdict ownVerdict = isNewNode() ? Verdict.EMPTY : Verdict.RETRY;
-        rpc.register(
-                AdmissionProtocol.ADMIT,
-                (_, _) -> CompletableFuture.completedFuture(new AdmissionResponse(
-                        ownVerdict,
-                        "it is not a member yet",
-                        null,
-                        loop.getClock().getWallMicros())));
+        ForeignProbes.register(rpc, settings.clusterName(), founder::recordProbe);
+        rpc.register(AdmissionProtocol.ADMIT, (_, _) -> CompletableFuture.completedFuture(describeOwnState()));
         rpc.register(
                 AdmissionProtocol.CONFIRM_DISK, (_, diskId) -> CompletableFuture.completedFuture(isWaitingAs(diskId)));
         rpc.register(
                 EpochEvidence.GET_LATEST_EPOCH,
                 (_, diskId) -> CompletableFuture.completedFuture(isWaitingAs(diskId) ? evidence.getLatestEpoch() : 0L));
-        askSeed(0, true);
+        startPass();
         return result;
+    }
+
+    /**
+     * Founds a cluster if this node and all its seeds are empty. Completes with whether the node now has metadata; if
+     * not, {@link #findWaitCause} says why, and the request has no later effect. Fails with {@link MembershipException}
+     * if repeating it cannot help.
+     */
+    public CompletableFuture<Boolean> requestFounding() {
+        return Futures.callOn(loop, () -> {
+            if (foundingRequest == null) {
+                foundingRequest = new CompletableFuture<>();
+            }
+            CompletableFuture<Boolean> outcome =
+                    foundingRequest.applyToEither(result.thenApply(_ -> true), Function.identity());
+            if (retryTimer != null) {
+                retryTimer.cancel();
+                startPass();
+            }
+            return outcome;
+        });
+    }
+
+    /** Returns why the node has no metadata, with the remedy; empty once the wait has ended. */
+    public Optional<String> findWaitCause() {
+        return result.isDone() ? Optional.empty() : Optional.of(waitDescription);
+    }
+
+    private AdmissionResponse describeOwnState() {
+        return isNewNode() && !isFounding && !result.isDone()
+                ? new AdmissionResponse(
+                        Verdict.EMPTY, "it is empty", null, loop.getClock().getWallMicros(), founder.getSeeds())
+                : AdmissionResponse.of(Verdict.RETRY, "it is not a member yet");
     }
 
     private boolean isWaitingAs(long diskId) {
@@ -118,7 +151,7 @@ final class SeedClient {
             return response;
         }
         return evidence.recoverSnapshot(response.snapshot(), request.candidate().diskId())
-                .map(snapshot -> new AdmissionResponse(Verdict.ADMITTED, "", snapshot, 0))
+                .map(snapshot -> AdmissionResponse.ofAdmission(snapshot))
                 .orElseGet(
                         () -> AdmissionResponse.of(
                                 Verdict.RETRY,
@@ -130,52 +163,97 @@ final class SeedClient {
         return request.replacedAddress() == null && request.formerClusterId() == null;
     }
 
-    private void askSeed(int seedIndex, boolean areAllEmpty) {
-        if (seedIndex == otherSeeds.size()) {
-            endPass(areAllEmpty);
-            return;
+    private void startPass() {
+        retryTimer = null;
+        CompletableFuture<Boolean> passRequest = foundingRequest;
+        foundingRequest = null;
+        isFounding = isNewNode() && (passRequest != null || founder.isAutomatic());
+        loop.requireSuccess(askSeeds(0, null).thenAccept(obstacle -> endPass(obstacle, passRequest)));
+    }
+
+    /** Completes with the reason of a seed that is not empty, or with empty if all are. */
+    private CompletableFuture<Optional<String>> askSeeds(int seedIndex, @Nullable String obstacle) {
+        if (seedIndex == otherSeeds.size() || result.isDone()) {
+            return CompletableFuture.completedFuture(Optional.ofNullable(obstacle));
         }
         String seed = otherSeeds.get(seedIndex);
-        long timeoutNanos = toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
-        loop.requireSuccess(rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
+        long timeoutNanos = settings.toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
+        return rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
                 .thenApply(response -> {
                     lastAnswerNanos = loop.getClock().getMonotonicNanos();
                     return checkSnapshot(response);
                 })
                 .exceptionally(failure -> AdmissionResponse.of(
-                        Verdict.RETRY, String.valueOf(Futures.unwrap(failure).getMessage())))
-                .thenAccept(response -> {
+                        Verdict.RETRY,
+                        Futures.unwrap(failure).getMessage()
+                                + (isNewNode() ? "; for a new cluster, start all seeds and run `tutti found`" : "")))
+                .thenCompose(response -> {
+                    String reason = "waiting for seed " + seed + ": " + response.reason();
                     if (response.snapshot() != null) {
                         result.complete(response.snapshot());
                     } else if (response.verdict() == Verdict.REFUSED) {
                         result.completeExceptionally(
                                 new MembershipException("seed " + seed + " refused this node: " + response.reason()));
-                    } else {
-                        if (!response.reason().equals(loggedReasons.put(seed, response.reason()))) {
-                            LOGGER.info("waiting for seed {}: {}", seed, response.reason());
-                        }
-                        if (response.wallMicros() != 0) {
-                            long nowNanos = loop.getClock().getMonotonicNanos();
-                            clockReadingsBySeed.put(seed, new ClockReading(response.wallMicros(), nowNanos));
-                        }
-                        askSeed(seedIndex + 1, areAllEmpty && response.verdict() == Verdict.EMPTY);
+                    } else if (response.verdict() == Verdict.EMPTY) {
+                        founder.recordEmptySeed(seed, response);
+                    } else if (!reason.equals(loggedReasons.put(seed, reason))) {
+                        LOGGER.info("{}", reason);
                     }
-                }));
+                    return askSeeds(seedIndex + 1, response.verdict() == Verdict.EMPTY ? obstacle : reason);
+                });
     }
 
-    private void endPass(boolean areAllEmpty) {
-        boolean isFirstSeed = settings.seeds().isEmpty()
-                || settings.seeds().getFirst().equals(request.candidate().address());
-        if (areAllEmpty && isFirstSeed && isNewNode()) {
-            result.complete(foundCluster());
-        } else if (hasTimedOut()) {
-            result.completeExceptionally(new MembershipException("none of the seeds " + settings.seeds()
-                    + " has answered for " + TimeUnit.NANOSECONDS.toSeconds(toNanos(SILENCE_TIMEOUT_INTERVALS))
-                    + " s; start one of them, or name current members in --seeds"));
-        } else {
-            loop.schedule(toNanos(retryIntervals * loop.getRandom().nextDouble(0.5, 1)), () -> askSeed(0, true));
-            retryIntervals = Math.min(MAX_RETRY_INTERVALS, retryIntervals * RETRY_GROWTH);
+    private void endPass(Optional<String> obstacle, @Nullable CompletableFuture<Boolean> passRequest) {
+        if (result.isDone()) {
+            return;
         }
+        Optional<String> refusal = obstacle.isPresent() ? Optional.empty() : findFoundingRefusal();
+        if (isFounding
+                && obstacle.isEmpty()
+                && refusal.isEmpty()
+                && (founder.isAutomatic() || founder.hasWaitedForProbes())) {
+            result.complete(founder.foundCluster());
+            return;
+        }
+        isFounding = false;
+        String description = obstacle.orElseGet(this::describeEmptySeeds);
+        if (obstacle.isEmpty() && !description.equals(loggedReasons.put("", description))) {
+            LOGGER.warn("{}", description);
+        }
+        waitDescription = description;
+        if (hasTimedOut()) {
+            result.completeExceptionally(new MembershipException("none of the seeds " + settings.seeds()
+                    + " has answered for "
+                    + TimeUnit.NANOSECONDS.toSeconds(settings.toNanos(SILENCE_TIMEOUT_INTERVALS))
+                    + " s; start one of them, or name current members in --seeds"));
+            return;
+        }
+        double delayIntervals = retryIntervals * loop.getRandom().nextDouble(0.5, 1);
+        retryTimer = loop.schedule(foundingRequest == null ? settings.toNanos(delayIntervals) : 0, this::startPass);
+        retryIntervals = Math.min(MAX_RETRY_INTERVALS, retryIntervals * RETRY_GROWTH);
+        if (passRequest != null) {
+            refusal.ifPresentOrElse(
+                    reason -> passRequest.completeExceptionally(new MembershipException(reason)),
+                    () -> passRequest.complete(false));
+        }
+    }
+
+    private Optional<String> findFoundingRefusal() {
+        return findExistingCluster().or(() -> founder.isAutomatic() ? Optional.empty() : founder.findSeedMismatch());
+    }
+
+    private Optional<String> findExistingCluster() {
+        return isNewNode()
+                ? founder.findExistingCluster()
+                : Optional.of("this node continues a member of an existing cluster, but its other seeds are empty;"
+                        + " name a current member in --seeds");
+    }
+
+    private String describeEmptySeeds() {
+        return findExistingCluster()
+                .orElse("this node and its seeds " + founder.getSeeds() + " are empty. For a new cluster, run"
+                        + " `tutti found --host " + founder.getSeeds().getFirst() + "` once. If the cluster exists,"
+                        + " name a member in --seeds instead");
     }
 
     /** The seeds of a new cluster may be started at any intervals. Those of any other node may have left for good. */
@@ -183,34 +261,6 @@ final class SeedClient {
         boolean isNewSeed =
                 isNewNode() && settings.seeds().contains(request.candidate().address());
         return !isNewSeed
-                && loop.getClock().getMonotonicNanos() - lastAnswerNanos >= toNanos(SILENCE_TIMEOUT_INTERVALS);
-    }
-
-    private byte[] foundCluster() {
-        var identity = new ClusterIdentity(
-                new UUID(loop.getRandom().nextLong(), loop.getRandom().nextLong()),
-                settings.clusterName(),
-                settings.dataCenter(),
-                settings.rangeCount(),
-                settings.minGraceSeconds(),
-                computeMajorityWallMicros());
-        return Cbor.encode(MetadataEditor.found(identity, request.candidate()).getCheckpoint());
-    }
-
-    /** Returns the latest time that more than half of the seeds have reached. The cluster clock starts from it. */
-    private long computeMajorityWallMicros() {
-        long nowNanos = loop.getClock().getMonotonicNanos();
-        long[] sorted = LongStream.concat(
-                        LongStream.of(loop.getClock().getWallMicros()),
-                        clockReadingsBySeed.values().stream()
-                                .mapToLong(reading -> reading.wallMicros()
-                                        + TimeUnit.NANOSECONDS.toMicros(nowNanos - reading.receiptNanos())))
-                .sorted()
-                .toArray();
-        return sorted[(sorted.length - 1) / 2];
-    }
-
-    private long toNanos(double intervalCount) {
-        return (long) (intervalCount * settings.probeInterval().toNanos());
+                && loop.getClock().getMonotonicNanos() - lastAnswerNanos >= settings.toNanos(SILENCE_TIMEOUT_INTERVALS);
     }
 }

@@ -16,7 +16,6 @@ final class GossipProtocol {
     record Ping(
             UUID clusterId,
             @Nullable String clusterName,
-            long foundingMicros,
             int targetId,
             long epoch,
             long clusterMicros,

@@ -29,15 +29,6 @@ public final class Gossiper {
     private static final int HELPER_COUNT = 3;
     private static final int MAX_LOCAL_HEALTH_PENALTY = 3;
 
-    public interface ForeignClusterListener {
-        /**
-         * A member of another cluster counts this node's address as one of its own.
-         *
-         * @param clusterName null if the sender omits it
-         */
-        void handleForeignCluster(String senderAddress, @Nullable String clusterName, long foundingMicros);
-    }
-
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final LivenessTable livenessTable;
@@ -57,15 +48,14 @@ public final class Gossiper {
             EpochFetcher fetcher,
             MetadataLease lease,
             LivenessTable livenessTable,
-            TimeService time,
-            ForeignClusterListener foreignClusterListener) {
+            TimeService time) {
         this.context = context;
         this.fetcher = fetcher;
         this.livenessTable = livenessTable;
         this.time = time;
         overlay = new Overlay(List.of(), context.localNodeId());
         table = new RumorTable(context.localNodeId(), this::handleRumorChange);
-        exchange = new RumorExchange(context, fetcher, lease, table, time, foreignClusterListener);
+        exchange = new RumorExchange(context, fetcher, lease, table, time);
     }
 
     /** Completes once the neighbours that answer promptly have supplied their rumors, clocks and epochs. */
@@ -132,7 +122,7 @@ public final class Gossiper {
                         < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
         List<Integer> otherIds = neighbours.otherIds();
-        // A seed that has lost its disk waits only briefly for a probe before it serves a second cluster.
+        // A seed that has lost its disk must notice this cluster before an operator founds a second one.
         otherIds.stream().filter(nodeId -> !table.isHealthy(nodeId)).forEach(this::contactNeighbour);
         if (!otherIds.isEmpty()) {
             contactNeighbour(otherIds.get(Math.floorMod(tickCount++, otherIds.size())));

@@ -12,14 +12,20 @@ import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Pings peers and answers their pings. Each ping carries the rumors that the other end lacks, in both directions,
  * along with epochs and a clock sample. The caller keeps all state of a link. Confined to the control loop.
  */
 final class RumorExchange {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RumorExchange.class);
+
     private static final long[] NO_RUMORS = {};
 
     private static final class Link {
@@ -34,23 +40,17 @@ final class RumorExchange {
     private final MetadataLease lease;
     private final RumorTable table;
     private final TimeService time;
-    private final Gossiper.ForeignClusterListener foreignClusterListener;
+    private final Set<String> foreignAddresses = new HashSet<>();
     private final long bootId;
     private final Map<Integer, Link> links = new HashMap<>();
 
     RumorExchange(
-            MemberContext context,
-            EpochFetcher fetcher,
-            MetadataLease lease,
-            RumorTable table,
-            TimeService time,
-            Gossiper.ForeignClusterListener foreignClusterListener) {
+            MemberContext context, EpochFetcher fetcher, MetadataLease lease, RumorTable table, TimeService time) {
         this.context = context;
         this.fetcher = fetcher;
         this.lease = lease;
         this.table = table;
         this.time = time;
-        this.foreignClusterListener = foreignClusterListener;
         bootId = context.loop().getRandom().nextLong();
         context.rpc().register(GossipProtocol.PING, this::handlePing);
     }
@@ -108,11 +108,9 @@ final class RumorExchange {
             return MemberContext.refuse("nodeId=" + nodeId + " is not a member");
         }
         Endpoint target = context.getControlEndpoint(metadata, nodeId);
-        long foundingMicros = metadata.getIdentity().foundingMicros();
         var ping = new Ping(
                 context.getClusterId(),
                 metadata.getIdentity().name(),
-                foundingMicros,
                 nodeId,
                 metadata.getEpoch(),
                 time.getClusterClock().getEstimateMicros(),
@@ -135,7 +133,12 @@ final class RumorExchange {
 
     private CompletableFuture<Ack> handlePing(Endpoint sender, Ping ping) {
         if (!context.getClusterId().equals(ping.clusterId())) {
-            foreignClusterListener.handleForeignCluster(sender.address(), ping.clusterName(), ping.foundingMicros());
+            if (foreignAddresses.add(sender.address())) {
+                LOGGER.warn(
+                        "Refusing {}, which belongs to another cluster (clusterName={}) with a member at this address",
+                        sender.address(),
+                        ping.clusterName());
+            }
             return MemberContext.refuse("the node belongs to clusterId=" + context.getClusterId());
         }
         if (ping.targetId() != context.localNodeId()) {

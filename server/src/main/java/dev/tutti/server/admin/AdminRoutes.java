@@ -83,6 +83,7 @@ final class AdminRoutes {
                         AdminEndpoint.PLACEMENT,
                         request -> CompletableFuture.completedFuture(
                                 Placement.compute(getCluster().getMetadata(), request.keyspace()))),
+                HttpRoute.ofEndpoint(AdminEndpoint.FOUND, _ -> target.foundCluster()),
                 createCommand(AdminEndpoint.REPAIR, this::startRepair),
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
                 createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),

@@ -2,6 +2,7 @@ package dev.tutti.server.admin;
 
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.replication.DataNode;
+import dev.tutti.server.api.AdminEndpoint.FoundingResult;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.monitoring.NodeMonitor;
@@ -29,6 +30,9 @@ public interface AdminTarget {
 
     /** See {@link DataNode#overrideReadReadiness}. A node that waits to record its address only gets to vote. */
     CompletableFuture<?> trustDisk();
+
+    /** See {@link dev.tutti.cluster.admission.SeedClient#requestFounding}. A member changes nothing. */
+    CompletableFuture<FoundingResult> foundCluster();
 
     /** Turns clients away, and blocks until their requests are answered. */
     void drain();

@@ -52,6 +52,13 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             List<String> differences,
             List<String> failures) {}
 
+    /**
+     * @param isMember whether the node has started as a member of a cluster
+     * @param isFounder whether the node's present process founded that cluster
+     * @param waitCause why the node is not a member yet
+     */
+    public record FoundingResult(boolean isMember, boolean isFounder, String waitCause) {}
+
     public record AddressRequest(String address) {}
 
     /**
@@ -87,6 +94,10 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     public static final AdminEndpoint<Empty, Empty> COMPACT = createCommand("compact", Empty.class);
     public static final AdminEndpoint<Empty, VerifyResult> VERIFY =
             new AdminEndpoint<>("/api/verify", true, Empty.class, VerifyResult.class);
+
+    /** Founds a cluster if this node and all its seeds are empty. Repeat it until the node is a member. */
+    public static final AdminEndpoint<Empty, FoundingResult> FOUND =
+            new AdminEndpoint<>("/api/found", true, Empty.class, FoundingResult.class);
 
     /** Starts moving this node's ranges to others; {@link #STATUS} shows the progress. */
     public static final AdminEndpoint<Empty, Empty> DECOMMISSION = createCommand("decommission", Empty.class);

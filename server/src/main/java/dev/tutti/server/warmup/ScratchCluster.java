@@ -46,6 +46,7 @@ final class ScratchCluster implements AutoCloseable {
      */
     private static final Map<String, String> SETTINGS = Map.ofEntries(
             Map.entry("seeds", ADDRESSES.getFirst()),
+            Map.entry("cluster.auto_found", "true"),
             Map.entry("dedicated_processors", "false"),
             Map.entry("cluster.range_count", "512"),
             Map.entry("cluster.max_clock_offset", "300ms"),

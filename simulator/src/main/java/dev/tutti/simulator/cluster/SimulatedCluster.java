@@ -98,9 +98,18 @@ public final class SimulatedCluster {
     /** Starts all nodes together, waits until they serve, and creates {@link #KEYSPACE} and {@link #TABLES}. */
     public void form() {
         nodes.forEach(SimulatedNode::start);
+        foundCluster();
         waitUntilSettled(Long.MIN_VALUE);
         apply(new SchemaChange.CreateKeyspace(KEYSPACE, createReplication(layout.replicationFactor())));
         TABLES.forEach(table -> apply(createTableChange(table)));
+    }
+
+    /** Runs tutti found on the first node. */
+    private void foundCluster() {
+        waitUntilNone(() -> {
+            nodes.getFirst().requestFounding();
+            return latestMetadata == null ? Optional.of("the cluster is not founded") : Optional.empty();
+        });
     }
 
     public static Replication createReplication(int factor) {
@@ -276,6 +285,9 @@ public final class SimulatedCluster {
     }
 
     void observeMetadata(ClusterMetadata metadata) {
+        if (latestMetadata != null && !latestMetadata.getIdentity().equals(metadata.getIdentity())) {
+            throw new AssertionError("a second cluster was founded: " + metadata.getIdentity());
+        }
         if (latestMetadata == null || metadata.getEpoch() > latestMetadata.getEpoch()) {
             latestMetadata = metadata;
             history.recordDrops(metadata);

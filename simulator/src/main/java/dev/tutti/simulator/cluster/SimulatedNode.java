@@ -3,6 +3,8 @@ package dev.tutti.simulator.cluster;
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.StartupListener;
+import dev.tutti.cluster.admission.SeedClient;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -30,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A machine that runs a production {@link DataNode}, in the role that the server has in production. */
-public final class SimulatedNode {
+public final class SimulatedNode implements StartupListener {
     public static final Path DATA_DIRECTORY = Path.of("/data");
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SimulatedNode.class);
@@ -45,6 +47,7 @@ public final class SimulatedNode {
     private @Nullable SimulatedProcess process;
     private @Nullable DataNode dataNode;
     private @Nullable ClusterMember relocatingCluster;
+    private @Nullable SeedClient seedClient;
     private boolean isRetired;
     private boolean isLeaving;
 
@@ -173,14 +176,28 @@ public final class SimulatedNode {
                 openMarker(),
                 _ -> {});
         newProcess.runTask(() -> {
-            var _ = DataNode.start(
-                            environment,
-                            cluster.createSettings(this, seeds, replacedAddress),
-                            service -> relocatingCluster = service)
+            var _ = DataNode.start(environment, cluster.createSettings(this, seeds, replacedAddress), this)
                     .thenCompose(this::serve)
                     .whenComplete(
                             (_, failure) -> environment.control().eventLoop().execute(() -> exit(failure)));
         });
+    }
+
+    @Override
+    public void handleRelocation(ClusterMember member) {
+        relocatingCluster = member;
+    }
+
+    @Override
+    public void handleSeedWait(SeedClient newSeedClient) {
+        seedClient = newSeedClient;
+    }
+
+    /** Has the effect of one request of tutti found, and ignores its outcome. */
+    public void requestFounding() {
+        if (seedClient != null) {
+            var _ = callOnControlLoop(seedClient::requestFounding);
+        }
     }
 
     /** Cuts the power, and marks the node as never to be started again by the supervisor. */
@@ -258,6 +275,7 @@ public final class SimulatedNode {
     private void handleExit() {
         dataNode = null;
         relocatingCluster = null;
+        seedClient = null;
         List<CompletableFuture<?>> calls = List.copyOf(pendingCalls);
         pendingCalls.clear();
         calls.forEach(call -> call.cancel(false));

@@ -45,6 +45,7 @@ public final class FaultSchedule {
                 ? new OperatorActions(cluster, MIN_REDUNDANT_NODE_COUNT, MIN_REDUNDANT_REPLICATION_FACTOR)
                 : new OperatorActions(cluster, 1, 1);
         enabledFaults.add(atServingNode(operator::compactNode));
+        enableSome(operator::repeatFounding);
         enableSome(faults::degradeNetwork, faults::partitionNetwork, faults::blockLinksOneWay, faults::pauseNode);
         var selective = new SelectiveNetworkFaults(cluster, timer);
         enableSome(selective::dropTraffic, selective::dropTraffic, selective::delayTraffic, selective::delayTraffic);

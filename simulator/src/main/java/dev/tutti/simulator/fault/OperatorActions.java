@@ -66,6 +66,11 @@ final class OperatorActions {
         }
     }
 
+    /** Joiners and replacements are empty, and must not found a second cluster. */
+    void repeatFounding() {
+        cluster.getNodes().forEach(SimulatedNode::requestFounding);
+    }
+
     void decommissionNode() {
         cluster.drawNode(node -> canShrink() && isStayingMember(node) && !node.equals(protectedNode))
                 .ifPresent(node -> {
