@@ -22,6 +22,9 @@ public final class WriteClockPolicy {
     private static final int MICROS_SCALE = 6;
     private static final int MILLIS_SCALE = 3;
 
+    private static final String FAST_CLIENT_REMEDY = "Synchronize the client's clock, as with NTP, and then restart the"
+            + " client, since drivers never let their timestamps go back";
+
     private WriteClockPolicy() {}
 
     /**
@@ -32,7 +35,7 @@ public final class WriteClockPolicy {
     public static void checkClientClock(StatementAttempt attempt, boolean allowsLag) {
         long timestamp = attempt.getOptions().timestampMicros();
         if (timestamp != QueryOptions.NO_TIMESTAMP) {
-            checkLead(attempt, timestamp, "The request's timestamp", "Synchronize the client's clock, as with NTP");
+            checkLead(attempt, timestamp, "The request's timestamp", FAST_CLIENT_REMEDY);
             if (!allowsLag) {
                 checkLag(attempt, timestamp);
             }
@@ -68,7 +71,7 @@ public final class WriteClockPolicy {
         // error.
         attempt.retryUnlessClockIsConfirmed();
         throw CqlException.invalid(
-                skew + " It would hide later writes. " + remedy + "; timestamps are microseconds since the Unix epoch");
+                skew + " It would hide later writes. " + remedy + ". Timestamps are microseconds since the Unix epoch");
     }
 
     private static void checkLag(StatementAttempt attempt, long timestamp) {

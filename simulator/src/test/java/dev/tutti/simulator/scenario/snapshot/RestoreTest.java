@@ -79,6 +79,21 @@ class RestoreTest {
         assertThat(driver.readValues(target, ConsistencyLevel.QUORUM)).containsExactly(6);
     }
 
+    /** Earlier releases stored timestamps that clients may no longer send. */
+    @Test
+    void restoresValueWithFutureTimestamp() {
+        long timestamp = scenario.getTimestamp() + TimeUnit.MINUTES.toMicros(30);
+        scenario.writeToAll(key, Atom.ofValue(createCell(0), timestamp, Atoms.NO_EXPIRY, 7));
+        var driver = new SnapshotDriver(scenario, saver);
+        Capture capture = driver.saveParts();
+        RestoreTarget target = driver.beginRestore().targets().getFirst();
+
+        assertThat(driver.importParts(capture, target)).isOne();
+
+        assertThat(writeValue(target, createCell(0), timestamp - 1)).isInstanceOf(WriteAcknowledgement.class);
+        assertThat(driver.readValues(target, ConsistencyLevel.QUORUM)).containsExactly(7);
+    }
+
     @Test
     void refusesTimestampsWhoseTombstonesWerePurged() throws IOException {
         Catalog catalogWithoutFloors = new SnapshotDriver(scenario, saver).catalog;
