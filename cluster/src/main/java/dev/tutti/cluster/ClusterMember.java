@@ -2,6 +2,7 @@ package dev.tutti.cluster;
 
 import dev.tutti.cluster.admission.Activator;
 import dev.tutti.cluster.admission.AdmissionService;
+import dev.tutti.cluster.admission.BootstrapReportBatcher;
 import dev.tutti.cluster.admission.DataLossRecorder;
 import dev.tutti.cluster.admission.DepartureCompleter;
 import dev.tutti.cluster.admission.DirectoryCopyCheck;
@@ -10,15 +11,12 @@ import dev.tutti.cluster.admission.NodeStartup;
 import dev.tutti.cluster.admission.RackCheck;
 import dev.tutti.cluster.admission.Relocator;
 import dev.tutti.cluster.admission.RemovalGuard;
-import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.gossip.Gossiper;
 import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.AddressBook;
 import dev.tutti.cluster.log.DurableFile;
-import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -26,21 +24,16 @@ import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
-import dev.tutti.cluster.paxos.BootstrapReportBatcher;
-import dev.tutti.cluster.paxos.CreationTimeCorrector;
-import dev.tutti.cluster.paxos.EpochApplicationConfirmer;
-import dev.tutti.cluster.paxos.IntentCoordinator;
-import dev.tutti.cluster.paxos.LateChangeDetector;
-import dev.tutti.cluster.paxos.LateWriteDetector;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.cluster.paxos.VoteStore;
+import dev.tutti.cluster.schema.SchemaChangeCoordinator;
+import dev.tutti.cluster.schema.SchemaChangeService;
 import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
@@ -69,11 +62,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final TimeService time;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
-    private final EpochApplicationWaiter epochApplications;
-    private final EpochApplicationConfirmer confirmer;
-    private final IntentCoordinator intentCoordinator;
-    private final LateWriteDetector lateWrites;
-    private final LateChangeDetector lateChanges;
+    private final SchemaChangeCoordinator schemaChanges;
     private final MetadataLease lease;
     private final Gossiper gossiper;
     private final SoleAcceptorGuard soleAcceptorGuard;
@@ -111,7 +100,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         fetcher = new EpochFetcher(context);
         lease = new MetadataLease(context, fetcher, marker);
         broadcaster = new EpochBroadcaster(context, fetcher, lease, livenessTable::isAlive);
-        epochApplications = new EpochApplicationWaiter(context, broadcaster, livenessTable::isAlive);
         gossiper = new Gossiper(context, fetcher, lease, livenessTable, time);
         time.getClusterClock()
                 .setPauseListener(() -> loop.execute(() -> {
@@ -136,12 +124,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 livenessTable::isAlive);
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
-        confirmer = new EpochApplicationConfirmer(
-                context, proposer, broadcaster, epochApplications, livenessTable::isAlive);
-        lateWrites = new LateWriteDetector(context);
-        lateChanges = new LateChangeDetector(context, lease);
-        intentCoordinator =
-                new IntentCoordinator(context, proposer, broadcaster, epochApplications, lateWrites, gossiper, lease);
+        schemaChanges =
+                new SchemaChangeCoordinator(context, proposer, broadcaster, lease, livenessTable::isAlive, time);
         bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher, livenessTable);
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, livenessTable, proposer, dataLosses, localNode.diskId());
@@ -247,11 +231,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         MemberReporter.start(context, proposer, removals, dataLosses);
         Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
-        CreationTimeCorrector.start(context, proposer, livenessTable::isAlive, time);
-        confirmer.start();
-        lateWrites.start();
-        lateChanges.start();
-        intentCoordinator.start();
+        schemaChanges.start(!isNewDisk || localNode.isReplacement());
         context.log().addListener(this::handleMetadata);
         livenessTable.addStatusListener((nodeId, status) -> {
             LOGGER.debug("node {} is {}", nodeId, status);
@@ -357,50 +337,16 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         if (change instanceof RingChange.ReportBootstrapped report) {
             return Futures.callOn(context.loop(), () -> bootstrapReports.submitReport(report));
         }
-        return Futures.callOn(context.loop(), () -> waitForMembers(proposeGuarded(change, precondition)));
-    }
-
-    @Override
-    public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change,
-            Consumer<ClusterMetadata> precondition,
-            boolean requiresAllMembers,
-            long sendNanos,
-            ClusterMetadata planned) {
         return Futures.callOn(
                 context.loop(),
-                () -> waitForMembers(intentCoordinator.proposeChange(
-                        change, precondition, requiresAllMembers, lease.getEarliestArrivalNanos(sendNanos), planned)));
+                () -> proposeGuarded(change, precondition)
+                        .thenCompose(metadata ->
+                                broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata)));
     }
 
     @Override
-    public void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos) {
-        lateChanges.requireNoLaterChange(change, latest, lease.getEarliestArrivalNanos(sendNanos));
-    }
-
-    @Override
-    public void recordWrite(int tableId, long arrivalNanos) {
-        lateWrites.recordWrite(tableId, arrivalNanos);
-    }
-
-    @Override
-    public CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents) {
-        return Futures.callOn(context.loop(), () -> intentCoordinator.waitUntilEnded(intents));
-    }
-
-    private CompletableFuture<ClusterMetadata> waitForMembers(CompletableFuture<ClusterMetadata> proposal) {
-        return proposal.thenCompose(metadata ->
-                        broadcaster.waitForMembers(metadata.getEpoch()).thenApply(_ -> metadata))
-                .exceptionallyCompose(
-                        failure -> waitIfDuplicate(failure).thenCompose(_ -> CompletableFuture.failedFuture(failure)));
-    }
-
-    /** The loser of a race to create an object goes on to use it, perhaps through any node. */
-    private CompletableFuture<?> waitIfDuplicate(Throwable failure) {
-        return Futures.unwrap(failure) instanceof ChangeFailedException rejection
-                        && rejection.getReason() == ChangeFailedException.Reason.ALREADY_EXISTS
-                ? broadcaster.waitForMembers(getMetadata().getEpoch())
-                : CompletableFuture.completedFuture(null);
+    public SchemaChangeService getSchemaChanges() {
+        return schemaChanges;
     }
 
     private CompletableFuture<ClusterMetadata> proposeGuarded(
@@ -413,32 +359,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     @Override
     public CompletableFuture<ClusterMetadata> fetchEpoch(long epoch, String sourceAddress) {
         return Futures.callOn(context.loop(), () -> fetcher.fetchEpoch(epoch, sourceAddress));
-    }
-
-    @Override
-    public CompletableFuture<List<String>> waitUntilQuorumsApplyEpoch(List<List<Integer>> replicaGroups, long epoch) {
-        return Futures.callOn(
-                context.loop(),
-                () -> epochApplications
-                        .waitUntilQuorumsApplyEpoch(replicaGroups, epoch)
-                        .thenCompose(this::confirmEpochApplications));
-    }
-
-    @Override
-    public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
-        return Futures.callOn(
-                context.loop(),
-                () -> epochApplications.waitUntilMembersApplyEpoch(epoch).thenCompose(this::confirmEpochApplications));
-    }
-
-    /** Precedes the response, so that a dropped name can be used again even if a node stops right after it. */
-    private CompletableFuture<List<String>> confirmEpochApplications(List<String> unresponsiveAddresses) {
-        return confirmer.confirmEpochApplications().thenApply(_ -> unresponsiveAddresses);
-    }
-
-    @Override
-    public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch) {
-        return Futures.callOn(context.loop(), () -> epochApplications.findUnresponsiveMembers(epoch));
     }
 
     @Override

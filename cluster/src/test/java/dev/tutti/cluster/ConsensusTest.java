@@ -270,12 +270,12 @@ class ConsensusTest {
         var replicaGroups = metadata.getKeyspaces().getFirst().listReplicaGroups();
         long epoch = metadata.getEpoch();
         cluster.isolate(List.of(cluster.get(0)));
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
+        assertThat(cluster.waitForFailure(service.getSchemaChanges().waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
                 .isInstanceOf(ChangeFailedException.class);
 
         cluster.simulation.getNetwork().heal();
         cluster.get(2).machine.losePower();
-        assertThat(cluster.waitForFailure(service.waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
+        assertThat(cluster.waitForFailure(service.getSchemaChanges().waitUntilQuorumsApplyEpoch(replicaGroups, epoch)))
                 .isNull();
     }
 

@@ -1,6 +1,8 @@
 package dev.tutti.cql;
 
+import dev.tutti.cluster.schema.SchemaChangeSettings;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The settings of the CQL front end.
@@ -55,5 +57,12 @@ public record CqlSettings(
             throw new IllegalArgumentException(
                     "statementOrderTolerance=" + statementOrderTolerance + " must not be negative");
         }
+    }
+
+    public SchemaChangeSettings toSchemaChangeSettings() {
+        return new SchemaChangeSettings(
+                TimeUnit.MICROSECONDS.convert(maxTimestampLead),
+                TimeUnit.MICROSECONDS.convert(statementOrderTolerance),
+                allowChangesWithSilentNodes);
     }
 }

@@ -10,10 +10,14 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.change.SchemaChange;
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.schema.SchemaChangeOutcome;
+import dev.tutti.cluster.schema.SchemaChangeService;
+import dev.tutti.cluster.schema.SchemaChangeSettings;
+import dev.tutti.cluster.schema.SchemaStatement;
+import dev.tutti.cluster.schema.StatementClock;
+import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Clock;
 import java.util.ArrayList;
@@ -25,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Cluster metadata without a network: every valid change is decided at once. */
-final class InMemoryCluster implements ClusterService, Liveness {
+final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeService {
     private static final int RANGE_COUNT = 4096;
 
     private final Map<Integer, NodeStatus> statuses = new HashMap<>();
@@ -34,7 +38,7 @@ final class InMemoryCluster implements ClusterService, Liveness {
     private final TimeService time;
     private ClusterMetadata metadata;
     private long wallMicros;
-    private long lastChangeSendNanos;
+
     private boolean isInMinority;
 
     InMemoryCluster(String address, int protocolVersion, Clock clock) {
@@ -107,29 +111,29 @@ final class InMemoryCluster implements ClusterService, Liveness {
     }
 
     @Override
-    public CompletableFuture<ClusterMetadata> proposeWithIntent(
-            SchemaChange change,
-            Consumer<ClusterMetadata> precondition,
-            boolean requiresAllMembers,
-            long sendNanos,
-            ClusterMetadata planned) {
-        lastChangeSendNanos = sendNanos;
-        return propose(change, precondition);
-    }
-
-    long getLastChangeSendNanos() {
-        return lastChangeSendNanos;
+    public SchemaChangeService getSchemaChanges() {
+        return this;
     }
 
     @Override
-    public void requireNoLaterChange(MetadataChange change, ClusterMetadata latest, long sendNanos) {}
+    public CompletableFuture<SchemaChangeOutcome> execute(SchemaStatement statement) {
+        return propose(statement.change()).handle((decided, failure) -> {
+            if (!(failure instanceof ChangeFailedException rejection)) {
+                return new SchemaChangeOutcome.Applied(decided, List.of());
+            }
+            return rejection.getReason() == statement.ignoredReason()
+                    ? new SchemaChangeOutcome.Unchanged(List.of())
+                    : new SchemaChangeOutcome.Rejected(rejection.getReason(), rejection.getMessage());
+        });
+    }
 
     @Override
-    public void recordWrite(int tableId, long arrivalNanos) {}
-
-    @Override
-    public CompletableFuture<Boolean> waitUntilIntentsEnd(List<ChangeIntent> intents) {
-        return CompletableFuture.completedFuture(true);
+    public WriteGate createWriteGate(SchemaChangeSettings settings) {
+        return new WriteGate(
+                this::getMetadata,
+                new StatementClock(() -> 0, () -> wallMicros, 0),
+                settings,
+                _ -> CompletableFuture.completedFuture(true));
     }
 
     @Override
@@ -139,11 +143,6 @@ final class InMemoryCluster implements ClusterService, Liveness {
 
     @Override
     public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
-        return CompletableFuture.completedFuture(List.of());
-    }
-
-    @Override
-    public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch) {
         return CompletableFuture.completedFuture(List.of());
     }
 

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyspace the keyspace of the objects; null for roles, or if there are no paths
  * @param paths as in {@link PendingChange}, and therefore part of the stored format
- * @param mayVoid whether a change of this form can itself invalidate writes or remove a permission
+ * @param mayInvalidate whether a change of this form can itself invalidate writes or remove a permission
  */
-public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, boolean mayVoid) {
+public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, boolean mayInvalidate) {
     private static final ChangeScope EMPTY = new ChangeScope(null, List.of(), false);
 
     public static ChangeScope of(MetadataChange change) {
@@ -61,30 +61,27 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
         return alteration.passwordHash() != null && !(keepsPassword && credentials.canLogIn());
     }
 
-    private static ChangeScope createInKeyspace(boolean mayVoid, String keyspace, String... names) {
-        return new ChangeScope(keyspace, List.of(createPath(keyspace, names)), mayVoid);
+    private static ChangeScope createInKeyspace(boolean mayInvalidate, String keyspace, String... names) {
+        return new ChangeScope(keyspace, List.of(createPath(keyspace, names)), mayInvalidate);
     }
 
-    private static ChangeScope createForColumns(boolean mayVoid, String keyspace, String table, Stream<String> names) {
+    private static ChangeScope createForColumns(
+            boolean mayInvalidate, String keyspace, String table, Stream<String> names) {
         return new ChangeScope(
                 keyspace,
                 names.map(name -> createColumnPath(keyspace, table, name)).toList(),
-                mayVoid);
+                mayInvalidate);
     }
 
-    private static ChangeScope createForRole(boolean mayVoid, String... path) {
-        return new ChangeScope(null, List.of(List.of(path)), mayVoid);
+    private static ChangeScope createForRole(boolean mayInvalidate, String... path) {
+        return new ChangeScope(null, List.of(List.of(path)), mayInvalidate);
     }
 
-    /** Returns the paths of the changes that invalidate a write to these columns. */
-    public static List<List<String>> createWritePaths(String keyspace, String table, Stream<String> columns) {
-        return Stream.concat(
-                        Stream.of(createPath(keyspace, "table", table, "rows")),
-                        columns.map(column -> createColumnPath(keyspace, table, column)))
-                .toList();
+    public static List<String> createRowsPath(String keyspace, String table) {
+        return createPath(keyspace, "table", table, "rows");
     }
 
-    static List<String> createColumnPath(String keyspace, String table, String column) {
+    public static List<String> createColumnPath(String keyspace, String table, String column) {
         return createPath(keyspace, "table", table, "column", column);
     }
 
@@ -95,12 +92,6 @@ public record ChangeScope(@Nullable String keyspace, List<List<String>> paths, b
     /** Identifies the objects by their names, because a repeat of a change would affect those that were created since. */
     UUID computeUuid() {
         return UUID.nameUUIDFromBytes(paths.toString().getBytes(StandardCharsets.UTF_8));
-    }
-
-    /** Returns whether latest records a truncation or drop with this scope that planned lacks. */
-    public boolean wasTruncatedBetween(ClusterMetadata planned, ClusterMetadata latest) {
-        List<Truncation> knownTruncations = planned.getCheckpoint().schema().recentTruncations();
-        return streamTruncations(latest).anyMatch(truncation -> !knownTruncations.contains(truncation));
     }
 
     /** Returns the recent truncations or drops with this scope. */

@@ -10,6 +10,7 @@ import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Schema;
+import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.metadata.Truncation;
@@ -48,6 +49,7 @@ final class MetadataBuilder {
     final List<Truncation> recentTruncations;
     final List<ChangeIntent> intents;
     MemberHistory history;
+    List<StatementRecord> statementRecords;
     List<Integer> acceptorIds;
     RangeTable<int[]> targetRing;
     RangeTable<int[]> settledRing;
@@ -74,6 +76,7 @@ final class MetadataBuilder {
         recentTruncations = new ArrayList<>(base.schema().recentTruncations());
         intents = new ArrayList<>(base.schema().intents());
         history = Objects.requireNonNullElse(base.history(), MemberHistory.EMPTY);
+        statementRecords = base.schema().statementRecords();
         acceptorIds = base.topology().acceptorIds();
         targetRing = base.topology().targetRing();
         settledRing = base.topology().settledRing();
@@ -135,7 +138,8 @@ final class MetadataBuilder {
                         schemaEpoch,
                         List.copyOf(pendingChanges),
                         List.copyOf(recentTruncations),
-                        List.copyOf(intents)),
+                        List.copyOf(intents),
+                        statementRecords),
                 List.copyOf(roles.values()),
                 history.equals(MemberHistory.EMPTY) ? null : history);
     }

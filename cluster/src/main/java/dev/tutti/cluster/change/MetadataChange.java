@@ -31,6 +31,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RoleChange.GrantPermissions.class),
     @JsonSubTypes.Type(RoleChange.RevokePermissions.class),
     @JsonSubTypes.Type(ConfirmEpochApplied.class),
+    @JsonSubTypes.Type(RecordStatement.class),
     @JsonSubTypes.Type(IntentChange.BeginIntent.class),
     @JsonSubTypes.Type(IntentChange.EndIntent.class),
     @JsonSubTypes.Type(RingChange.Join.class),
@@ -49,4 +50,4 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(RingChange.RefreshAcceptors.class)
 })
 public sealed interface MetadataChange
-        permits SchemaChange, RoleChange, RingChange, ConfirmEpochApplied, IntentChange {}
+        permits SchemaChange, RoleChange, RingChange, ConfirmEpochApplied, IntentChange, RecordStatement {}

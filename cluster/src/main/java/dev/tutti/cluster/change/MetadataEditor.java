@@ -8,10 +8,13 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.Schema;
+import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.metadata.Topology;
 import dev.tutti.cluster.placement.AcceptorSelector;
 import dev.tutti.cluster.placement.RingPlanner;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one epoch from the one before. Every node computes the same result from the same inputs. */
@@ -31,7 +34,7 @@ public final class MetadataEditor {
                 identity,
                 0,
                 new Topology(List.of(), 1, List.of(), ring, ring),
-                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of()),
+                new Schema(List.of(), List.of(), List.of(), 1, 1, 0, List.of(), List.of(), List.of(), List.of()),
                 List.of(),
                 null);
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
@@ -69,7 +72,7 @@ public final class MetadataEditor {
      * Returns whether change would invalidate writes if it followed base, and all members know {@link ChangeIntent}.
      */
     public static boolean needsIntent(ClusterMetadata base, SchemaChange change, long wallMicros) {
-        return ChangeScope.of(change).mayVoid()
+        return ChangeScope.of(change).mayInvalidate()
                 && previewChange(base, change, wallMicros).getCheckpoint().schema().pendingChanges().stream()
                         .anyMatch(pending -> pending.epoch() > base.getEpoch());
     }
@@ -97,6 +100,22 @@ public final class MetadataEditor {
         return new ClusterMetadata(editor.builder.toSnapshot());
     }
 
+    public List<StatementRecord> getStatementRecords() {
+        return builder.statementRecords;
+    }
+
+    /**
+     * Applies and returns the change that records a statement, if it succeeded and all members know that change.
+     *
+     * @param rejection of the statement's own change, or null if that has just been applied
+     */
+    public Optional<RecordStatement> recordStatement(StatementOrder order, @Nullable ChangeFailedException rejection) {
+        Optional<RecordStatement> change = order.createChange(builder.statementRecords, rejection)
+                .filter(_ -> builder.isEnabled(ClusterFeature.STATEMENT_ORDERING));
+        change.ifPresent(this::applyChange);
+        return change;
+    }
+
     boolean hasTable(String keyspaceName, String tableName) {
         return SchemaEditor.findKeyspace(builder, keyspaceName)
                 .flatMap(keyspace -> new SchemaEditor(builder).findTable(keyspace, tableName))
@@ -109,6 +128,7 @@ public final class MetadataEditor {
             case SchemaChange schemaChange -> new SchemaEditor(builder).apply(schemaChange);
             case RoleChange roleChange -> new RoleEditor(builder).apply(roleChange);
             case RingChange ringChange -> new MembershipEditor(builder).apply(ringChange);
+            case RecordStatement(var records) -> StatementRecordEditor.addRecords(builder, records);
             case IntentChange.BeginIntent(var id, var ownerId, var paths) ->
                 builder.intents.add(new ChangeIntent(id, ownerId, paths, builder.epoch));
             case IntentChange.EndIntent(long id) ->

@@ -110,7 +110,7 @@ public sealed interface SchemaChange extends MetadataChange
             implements SchemaChange {}
 
     /**
-     * Restarts the age of each table that was created or truncated by clocks that were ahead. NOT_FOUND if there is none.
+     * Restarts the age of each table that was created or truncated by clocks that were ahead, and lowers the statement timestamps that they recorded. NOT_FOUND if there is none.
      */
     record CorrectCreationTimes() implements SchemaChange {}
 

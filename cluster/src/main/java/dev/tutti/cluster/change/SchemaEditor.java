@@ -14,10 +14,13 @@ import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
+import dev.tutti.cluster.metadata.RestoreState;
+import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.Truncation;
+import dev.tutti.cluster.version.ClusterFeature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +123,13 @@ final class SchemaEditor {
                 "table " + name + " has no partition key");
         UUID uuid = builder.identity.computeTableUuid(builder.nextTableId);
         putEmptyTable(uuid, keyspace.id(), name, List.copyOf(columns), List.of(), List.of(), creation.options());
+        if (builder.isEnabled(ClusterFeature.STATEMENT_ORDERING)
+                && RestoreState.parseComment(creation.options().comment()).isIncomplete()) {
+            // The rows of a restore have no statement, and are later than any TRUNCATE or DROP that was sent before it.
+            var rows = new StatementRecord(
+                    ChangeScope.createRowsPath(keyspace.name(), name), false, 0, builder.wallMicros);
+            StatementRecordEditor.addRecords(builder, List.of(rows));
+        }
     }
 
     private void truncateTable(SchemaChange.TruncateTable truncation) {
@@ -282,7 +292,11 @@ final class SchemaEditor {
         List<TableMetadata> tables = builder.tables.values().stream()
                 .filter(table -> table.gracePolicy().isCreatedInFuture(builder.latestMicros))
                 .toList();
-        require(!tables.isEmpty(), NOT_FOUND, "no table was created after nowMicros=" + builder.latestMicros);
+        boolean hasCorrectedRecords = StatementRecordEditor.correctFutureRecords(builder);
+        require(
+                hasCorrectedRecords || !tables.isEmpty(),
+                NOT_FOUND,
+                "nothing was recorded after nowMicros=" + builder.latestMicros);
         for (TableMetadata table : tables) {
             GracePolicy policy = table.gracePolicy();
             putTable(

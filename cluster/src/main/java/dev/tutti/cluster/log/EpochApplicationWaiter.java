@@ -29,7 +29,11 @@ public final class EpochApplicationWaiter {
         this.isAlive = isAlive;
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#findUnresponsiveMembers}. */
+    /**
+     * Asks every member that is not declared dead. It is unresponsive unless it answers that it holds the epoch
+     * durably, or refuses statements while it has an older schema or older roles. Completes within a few seconds, with
+     * the addresses of unresponsive members; that list may be partial, but is empty only if there is none.
+     */
     public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch) {
         return findUnresponsiveMembers(epoch, broadcaster.computeDeadlineNanos());
     }
@@ -48,13 +52,13 @@ public final class EpochApplicationWaiter {
                 .thenApply(_ -> listAddresses(listMembers(inquiry::lacksAnswer)));
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#waitUntilMembersApplyEpoch}. */
+    /** See {@link dev.tutti.cluster.schema.SchemaChangeService#waitUntilMembersApplyEpoch}. */
     public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
         return pollMembers(
                 epoch, unresponsive -> unresponsive.stream().anyMatch(node -> !isAlive.test(node.id())), true);
     }
 
-    /** See {@link dev.tutti.cluster.ClusterService#waitUntilQuorumsApplyEpoch}. */
+    /** See {@link dev.tutti.cluster.schema.SchemaChangeService#waitUntilQuorumsApplyEpoch}. */
     public CompletableFuture<List<String>> waitUntilQuorumsApplyEpoch(List<List<Integer>> replicaGroups, long epoch) {
         return pollMembers(epoch, _ -> intersectsEveryQuorum(replicaGroups, epoch), false);
     }

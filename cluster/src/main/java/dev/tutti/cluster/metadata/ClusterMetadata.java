@@ -205,6 +205,10 @@ public final class ClusterMetadata {
         return snapshot.schema().intents();
     }
 
+    public List<StatementRecord> getStatementRecords() {
+        return getCheckpoint().schema().statementRecords();
+    }
+
     public Optional<ChangeIntent> findIntent(long intentId) {
         return getIntents().stream().filter(intent -> intent.id() == intentId).findAny();
     }

@@ -46,7 +46,12 @@ public record GracePolicy(long graceMicros, long creationMicros, long timestampF
 
     /** Returns whether the clock that set creationMicros was ahead, which delays purging by its error. */
     public boolean isCreatedInFuture(long nowMicros) {
-        return creationMicros > nowMicros + MAX_CREATION_LEAD_MICROS;
+        return isInFuture(creationMicros, nowMicros);
+    }
+
+    /** Returns whether a recorded time can only have come from clocks that were all ahead. */
+    public static boolean isInFuture(long recordedMicros, long nowMicros) {
+        return recordedMicros > nowMicros + MAX_CREATION_LEAD_MICROS;
     }
 
     /** Changes the grace period at wall time nowMicros. What was refused then stays refused. */

@@ -9,6 +9,8 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaBudget;
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.change.StatementOrder;
+import dev.tutti.cluster.log.HeapSurvey;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -31,6 +33,7 @@ final class ProposalQueue {
 
     private static final class Proposal {
         final MetadataChange change;
+        final @Nullable StatementOrder order;
         final Consumer<ClusterMetadata> precondition;
         final long deadlineNanos;
         final CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
@@ -38,8 +41,13 @@ final class ProposalQueue {
         @Nullable
         ChangeFailedException rejection;
 
-        Proposal(MetadataChange change, Consumer<ClusterMetadata> precondition, long deadlineNanos) {
+        Proposal(
+                MetadataChange change,
+                @Nullable StatementOrder order,
+                Consumer<ClusterMetadata> precondition,
+                long deadlineNanos) {
             this.change = change;
+            this.order = order;
             this.precondition = precondition;
             this.deadlineNanos = deadlineNanos;
         }
@@ -56,12 +64,14 @@ final class ProposalQueue {
         this.heapSurvey = heapSurvey;
     }
 
-    CompletableFuture<ClusterMetadata> add(MetadataChange change, Consumer<ClusterMetadata> precondition) {
+    CompletableFuture<ClusterMetadata> add(
+            MetadataChange change, @Nullable StatementOrder order, Consumer<ClusterMetadata> precondition) {
         if (waiting.size() >= MAX_WAITING_COUNT) {
             return CompletableFuture.failedFuture(new ChangeFailedException(
                     Reason.UNAVAILABLE, "maxWaitingCount=" + MAX_WAITING_COUNT + " metadata changes are waiting"));
         }
-        var proposal = new Proposal(change, precondition, context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS));
+        var proposal =
+                new Proposal(change, order, precondition, context.getNowNanos() + context.toNanos(TIMEOUT_INTERVALS));
         waiting.add(proposal);
         return proposal.result;
     }
@@ -125,11 +135,17 @@ final class ProposalQueue {
         for (Proposal proposal : offered) {
             try {
                 proposal.precondition.accept(base);
+                if (proposal.order != null) {
+                    proposal.order.requireNoLaterStatement(editor.getStatementRecords());
+                }
                 budget.applyChange(editor, proposal.change);
                 proposal.rejection = null;
                 changes.add(proposal.change);
             } catch (ChangeFailedException e) {
                 proposal.rejection = e;
+            }
+            if (proposal.order != null) {
+                editor.recordStatement(proposal.order, proposal.rejection).ifPresent(changes::add);
             }
         }
         if (changes.isEmpty()) {

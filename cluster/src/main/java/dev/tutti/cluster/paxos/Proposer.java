@@ -4,8 +4,10 @@ import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
+import dev.tutti.cluster.change.StatementOrder;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.EpochFetcher;
+import dev.tutti.cluster.log.HeapSurvey;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
@@ -66,7 +68,13 @@ public final class Proposer {
      * @param precondition sees the epoch that the change would directly follow; throws {@link ChangeFailedException}
      */
     public CompletableFuture<ClusterMetadata> propose(MetadataChange change, Consumer<ClusterMetadata> precondition) {
-        CompletableFuture<ClusterMetadata> result = queue.add(change, precondition);
+        return propose(change, null, precondition);
+    }
+
+    /** @param order unless null, is checked against the changes that precede this one, and recorded in the same entry */
+    public CompletableFuture<ClusterMetadata> propose(
+            MetadataChange change, @Nullable StatementOrder order, Consumer<ClusterMetadata> precondition) {
+        CompletableFuture<ClusterMetadata> result = queue.add(change, order, precondition);
         if (!isRunning) {
             isRunning = true;
             context.loop().execute(this::startRound);
@@ -177,7 +185,7 @@ public final class Proposer {
     }
 
     /** Completes once this node has published every epoch that it knows to be decided. */
-    CompletableFuture<Void> waitUntilDecisionsPublished() {
+    public CompletableFuture<Void> waitUntilDecisionsPublished() {
         return latestAppend.thenCompose(_ -> context.log().waitUntilPublished());
     }
 

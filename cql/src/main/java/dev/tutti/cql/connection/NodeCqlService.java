@@ -26,7 +26,6 @@ public final class NodeCqlService implements CqlService {
     private final List<CqlShard> shards;
     private final StatementCache statements;
     private final EventBroadcaster events;
-    private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
     private final Set<CqlConnection> aliasedConnections = ConcurrentHashMap.newKeySet();
     private volatile boolean isRefusingRequests;
 
@@ -88,10 +87,6 @@ public final class NodeCqlService implements CqlService {
 
     StatementCache getStatements() {
         return statements;
-    }
-
-    UnpreparedAttempts getUnpreparedAttempts() {
-        return unpreparedAttempts;
     }
 
     EventBroadcaster getEvents() {

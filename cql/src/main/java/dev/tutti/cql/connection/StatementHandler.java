@@ -46,10 +46,6 @@ final class StatementHandler {
     private final Session session;
 
     private final PreparedIds preparedIds;
-    private final RetryGuard retryGuard;
-
-    /** Those of this connection, since another session's execution can take the node's record. */
-    private final UnpreparedAttempts unpreparedAttempts = new UnpreparedAttempts();
 
     StatementHandler(NodeCqlService service, Session session, DriverProfile driver) {
         this.service = service;
@@ -57,7 +53,6 @@ final class StatementHandler {
 
         statements = service.getStatements();
         preparedIds = driver.createPreparedIds(session.getShard().getLoop(), statements);
-        retryGuard = new RetryGuard(driver);
     }
 
     void close() {
@@ -103,16 +98,6 @@ final class StatementHandler {
         public void plan(StatementAttempt attempt) {
             handler.executePrepared(attempt, id);
         }
-
-        @Override
-        public CqlException convertError(StatementAttempt attempt, CqlException error) {
-            if (error.getCode() == ErrorCode.UNPREPARED) {
-                handler.unpreparedAttempts.recordUnprepared(attempt, id);
-                handler.service.getUnpreparedAttempts().recordUnprepared(attempt, id);
-            }
-            CompiledStatement statement = handler.statements.findCached(id.key());
-            return statement == null ? error : handler.retryGuard.convertError(attempt, statement.text(), error);
-        }
     }
 
     private record SimpleExecution(
@@ -120,11 +105,6 @@ final class StatementHandler {
         @Override
         public void plan(StatementAttempt attempt) {
             handler.executeSimple(attempt, text, keyspaceName);
-        }
-
-        @Override
-        public CqlException convertError(StatementAttempt attempt, CqlException error) {
-            return handler.retryGuard.convertError(attempt, text, error);
         }
     }
 
@@ -136,10 +116,6 @@ final class StatementHandler {
         }
         byte[] @Nullable [] values = statement.bind(options.values(), options.valueNames());
         preparedIds.checkFields(id, statement, values, false);
-        if (statement.plan().getKind() == RequestKind.OTHER) {
-            unpreparedAttempts.restoreSendTime(attempt, id);
-            service.getUnpreparedAttempts().restoreSendTime(attempt, id);
-        }
         execute(attempt, statement.plan(), values);
     }
 

@@ -1,6 +1,7 @@
 package dev.tutti.cql.execution;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowMerger;
@@ -36,6 +37,7 @@ public final class CqlShard {
     private final DataService dataService;
     private final ClusterService cluster;
     private final CqlSettings settings;
+    private final WriteGate writeGate;
     private final RequestObserver observer;
     private final Map<Plan, ResultEstimate> resultEstimates = new WeakHashMap<>();
     private final AdmissionControl admission;
@@ -64,6 +66,7 @@ public final class CqlShard {
         this.dataService = dataService;
         this.cluster = cluster;
         this.settings = settings;
+        writeGate = cluster.getSchemaChanges().createWriteGate(settings.toSchemaChangeSettings());
         this.observer = observer;
         admission = new AdmissionControl(
                 settings.maxInFlightRequestsPerShard(), loop.getClock().getMonotonicNanos());
@@ -94,6 +97,10 @@ public final class CqlShard {
 
     public CqlSettings getSettings() {
         return settings;
+    }
+
+    WriteGate getWriteGate() {
+        return writeGate;
     }
 
     ResultEstimate getResultEstimate(Plan plan) {

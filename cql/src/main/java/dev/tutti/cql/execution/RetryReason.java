@@ -1,8 +1,7 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.time.RequestTime;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Why an attempt ended without a response. {@link StatementRunner} decides what the next attempt waits for. */
 public sealed interface RetryReason {
@@ -18,6 +17,6 @@ public sealed interface RetryReason {
     /** The attempt needs the current time, and only a peer can reveal that this machine was paused with its clocks. */
     record UnconfirmedClock(RequestTime time) implements RetryReason {}
 
-    /** The changes that intents announce would invalidate the write. */
-    record IntentConflict(List<ChangeIntent> intents) implements RetryReason {}
+    /** A TRUNCATE or DROP would delete the write; see {@link dev.tutti.cluster.schema.WriteGate.Delayed}. */
+    record IntentConflict(CompletableFuture<Boolean> intentsEnd) implements RetryReason {}
 }

@@ -25,7 +25,6 @@ public final class Session {
     private final ResponseWriter responses;
     private final ResultQueue smallResults;
     private final ResultQueue largeResults;
-    private final SendTimeEstimator sendTimeEstimator;
     private @Nullable String keyspaceName;
     private RingView ringView = RingView.DEFAULT;
     private Runnable peerReadListener = () -> {};
@@ -58,11 +57,6 @@ public final class Session {
         this.responses = responses;
         smallResults = new ResultQueue(shard, responses, false);
         largeResults = new ResultQueue(shard, responses, true);
-        sendTimeEstimator = new SendTimeEstimator(shard.getCluster().getTimeService()::estimateWallMicros);
-    }
-
-    SendTimeEstimator getSendTimeEstimator() {
-        return sendTimeEstimator;
     }
 
     public CqlShard getShard() {

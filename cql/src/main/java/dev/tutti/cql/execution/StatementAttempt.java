@@ -2,9 +2,9 @@ package dev.tutti.cql.execution;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.MalformedDataException;
@@ -157,13 +157,12 @@ public final class StatementAttempt {
         if (getSession().getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
-        List<ChangeIntent> intents = access.permission() == Permission.WRITE ? context.admitWrite(access) : List.of();
-        if (!intents.isEmpty()) {
-            retry(new RetryReason.IntentConflict(intents));
-            return false;
+        switch (access.permission() == Permission.WRITE ? context.admitWrite(access) : WriteGate.Admitted.INSTANCE) {
+            case WriteGate.Admitted _ -> requireNonNull(fence).add(access);
+            case WriteGate.Refused(String message) -> throw CqlException.invalid(message);
+            case WriteGate.Delayed delay -> retry(new RetryReason.IntentConflict(delay.intentsEnd()));
         }
-        requireNonNull(fence).add(access);
-        return true;
+        return !isEnded;
     }
 
     /**
@@ -301,7 +300,7 @@ public final class StatementAttempt {
             retry(RetryReason.OUTDATED_PLAN);
         } else if (!isEnded) {
             isEnded = true;
-            context.refuse(planner.convertError(this, error));
+            context.refuse(error);
         }
     }
 

@@ -1,12 +1,10 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Starts every attempt of a statement, and is the only code that runs one again. Confined to the shard's loop. */
@@ -26,10 +24,7 @@ public final class StatementRunner {
         if (shard.getCluster().hasMetadataLease(nowNanos)) {
             attempt.plan(nowNanos);
         } else {
-            attempt.continueAfter(shard.waitForMetadataLease(), _ -> {
-                attempt.getContext().recordLeaseWait();
-                attempt.plan(nowNanos);
-            });
+            attempt.continueAfter(shard.waitForMetadataLease(), _ -> attempt.plan(nowNanos));
         }
     }
 
@@ -46,7 +41,7 @@ public final class StatementRunner {
             // The next attempt waits for a larger reservation before it reads.
             case RetryReason.MemoryShortage _ -> NO_WAIT;
             case RetryReason.UnconfirmedClock(RequestTime time) -> confirmClock(next, time);
-            case RetryReason.IntentConflict(List<ChangeIntent> intents) -> waitUntilIntentsEnd(next, intents);
+            case RetryReason.IntentConflict(var intentsEnd) -> waitUntilIntentsEnd(next, intentsEnd);
         };
         next.continueAfter(
                 precondition,
@@ -78,8 +73,9 @@ public final class StatementRunner {
         return confirmation;
     }
 
-    private static CompletableFuture<Void> waitUntilIntentsEnd(StatementAttempt next, List<ChangeIntent> intents) {
-        return next.getShard().getCluster().waitUntilIntentsEnd(intents).thenAccept(haveEnded -> {
+    private static CompletableFuture<Void> waitUntilIntentsEnd(
+            StatementAttempt next, CompletableFuture<Boolean> intentsEnd) {
+        return intentsEnd.thenAccept(haveEnded -> {
             if (!haveEnded) {
                 String message = "nothing was written: this node does not know the outcome of a TRUNCATE or DROP that"
                         + " would delete the write; it needs a majority of the metadata acceptors";

@@ -1,7 +1,5 @@
 package dev.tutti.cql.execution;
 
-import dev.tutti.cluster.change.ChangeScope;
-import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.Role.Permission;
@@ -52,17 +50,6 @@ public record TableAccess(Table table, Permission permission, List<Integer> writ
                         .filter(column -> column.kind().isPrimaryKey() || writtenColumnIds.contains(column.id()))
                         .map(ColumnMetadata::type)
                         .toList());
-    }
-
-    /** Returns whether the change that intent announces would invalidate what this access writes. */
-    boolean isInvalidatedBy(ChangeIntent intent) {
-        return permission == Permission.WRITE
-                && intent.coversAnyPath(ChangeScope.createWritePaths(
-                        table.getKeyspaceName(),
-                        table.getName(),
-                        table.getMetadata().columns().stream()
-                                .filter(column -> writtenColumnIds.contains(column.id()))
-                                .map(ColumnMetadata::name)));
     }
 
     /** Returns whether the access has left nothing behind: it is a read, or its table was truncated or dropped. */

@@ -5,9 +5,7 @@ import dev.tutti.cql.parser.CqlParser.TypeContext;
 import dev.tutti.cql.protocol.CqlException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.antlr.v4.runtime.BaseErrorListener;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
@@ -32,9 +30,6 @@ public final class StatementParser {
 
     /** The lexer, a token and a literal each copy the text. */
     private static final long BYTES_PER_CHARACTER = 4;
-
-    /** As in ALTER TABLE IF EXISTS keyspace.table DROP. */
-    private static final int MAX_DROP_TOKEN_INDEX = 7;
 
     /** Also matches a role statement in which the keyword is misspelled. */
     private static final Pattern PASSWORD_STATEMENT = Pattern.compile("(?i)passw|\\b(create|alter)\\s+(role|user)\\b");
@@ -98,23 +93,6 @@ public final class StatementParser {
     /** Parses one type, or throws a {@link CqlException}. */
     public static TypeContext parseType(String text) {
         return createParser(text).typeRequest().type();
-    }
-
-    /** Returns whether text begins like a TRUNCATE, or like a DROP of a keyspace, table or column. */
-    public static boolean isTruncateOrDrop(String text) {
-        var lexer = new CqlLexer(CharStreams.fromString(text));
-        lexer.removeErrorListeners();
-        return switch (lexer.nextToken().getType()) {
-            case CqlLexer.TRUNCATE -> true;
-            case CqlLexer.DROP ->
-                Set.of(CqlLexer.KEYSPACE, CqlLexer.SCHEMA, CqlLexer.TABLE)
-                        .contains(lexer.nextToken().getType());
-            case CqlLexer.ALTER ->
-                Stream.generate(lexer::nextToken)
-                        .limit(MAX_DROP_TOKEN_INDEX)
-                        .anyMatch(token -> token.getType() == CqlLexer.DROP);
-            default -> false;
-        };
     }
 
     private static CqlParser createParser(String text) {

@@ -78,13 +78,16 @@ public final class RestoreService {
         if (drops.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return cluster.waitUntilMembersApplyEpoch(metadata.getEpoch()).thenAccept(unresponsive -> {
-            if (!unresponsive.isEmpty()) {
-                throw new SnapshotException("the nodes " + unresponsive + " have not confirmed the drop of "
-                        + String.join(" ", drops.getFirst().path())
-                        + ". Repeat the restore once they are back or after tutti remove-node, or use --rename");
-            }
-        });
+        return cluster.getSchemaChanges()
+                .waitUntilMembersApplyEpoch(metadata.getEpoch())
+                .thenAccept(unresponsive -> {
+                    if (!unresponsive.isEmpty()) {
+                        throw new SnapshotException(
+                                "the nodes " + unresponsive + " have not confirmed the drop of "
+                                        + String.join(" ", drops.getFirst().path())
+                                        + ". Repeat the restore once they are back or after tutti remove-node, or use --rename");
+                    }
+                });
     }
 
     public CompletableFuture<ImportProgress> importPart(PartImportRequest request) {

@@ -115,8 +115,8 @@ final class OperatorActions {
         runCommand("truncating " + table.name(), dataNode -> {
             ClusterService service = dataNode.getCluster();
             return service.propose(new SchemaChange.TruncateTable(KEYSPACE, table.name()))
-                    .thenCompose(metadata -> service.waitUntilQuorumsApplyEpoch(
-                            cluster.getKeyspace().listReplicaGroups(), metadata.getEpoch()))
+                    .thenCompose(metadata -> service.getSchemaChanges()
+                            .waitUntilQuorumsApplyEpoch(cluster.getKeyspace().listReplicaGroups(), metadata.getEpoch()))
                     .thenRun(() -> history.recordTruncationEnd(table.id()));
         });
     }

@@ -8,11 +8,9 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.testkit.junit.ExpectedFailure;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -105,7 +103,7 @@ class AbandonedAttemptTest {
         CqlResponse response = deliverAfterRetry(write, TRUNCATE);
 
         assertThat(requireSuccess(promptClient, SELECT).values()).isEmpty();
-        assertThat(response.error()).isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
         assertWriteIsStored(write, scenario.getTimestamp());
     }
 
@@ -119,7 +117,7 @@ class AbandonedAttemptTest {
         assertThat(scenario.simulation
                         .await(delayedClient.execute(QUORUM, INSERT, sendMicros))
                         .error())
-                .isEqualTo(ErrorCode.OVERLOADED);
+                .isEqualTo(ErrorCode.INVALID);
         assertThat(requireSuccess(promptClient, SELECT).values()).isEmpty();
     }
 
@@ -134,41 +132,47 @@ class AbandonedAttemptTest {
 
     @ParameterizedTest
     @ValueSource(ints = {900, 5_000, 9_900})
-    void storesWriteOfSlowClientAfterTruncate(int lagMillis) {
+    void refusesWriteOfSlowClientUntilItsClockPassesTruncate(int lagMillis) {
         long lagMicros = TimeUnit.MILLISECONDS.toMicros(lagMillis);
-        scenario.simulation.await(delayedClient.execute(QUORUM, SELECT, scenario.getTimestamp() - lagMicros));
-        scenario.simulation.runFor(Duration.ofSeconds(10));
         requireSuccess(promptClient, TRUNCATE);
 
+        CqlResponse response =
+                scenario.simulation.await(delayedClient.execute(QUORUM, INSERT, scenario.getTimestamp() - lagMicros));
+
+        assertThat(response.message()).contains("nothing was written", "clocks");
+        scenario.simulation.runFor(Duration.ofMillis(lagMillis));
         assertWriteIsStored(INSERT, scenario.getTimestamp() - lagMicros);
     }
 
     @Test
-    void storesWritesWhoseTimestampsAreSequenceNumbers() {
-        CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+    void storesWritesWhoseUsingTimestampsAreSequenceNumbers() {
         long baseMicros = scenario.getTimestamp();
         for (int index = 0; index < 10; index++) {
-            assertThat(scenario.simulation
-                            .await(client.execute(QUORUM, INSERT, baseMicros + index))
-                            .message())
-                    .isEmpty();
+            assertWriteIsStored(INSERT + " USING TIMESTAMP " + (baseMicros + index), scenario.getTimestamp());
             scenario.simulation.runFor(Duration.ofMillis(400));
             requireSuccess(promptClient, TRUNCATE);
         }
     }
 
-    /** The open part of this bug that README.md lists. The test asserts the correct behavior. */
-    @Nested
-    class AbandonedAttemptKnownIssuesTest {
-        @Test
-        @ExpectedFailure("response to the delayed GRANT")
-        void refusesDelayedGrantOnNewConnection() {
-            CqlClient client = frontEnds.connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+    @Test
+    void refusesRepeatOfWriteFromBeforeTruncateOnNewConnection() {
+        long sendMicros = scenario.getTimestamp();
+        assertWriteIsStored(INSERT, sendMicros);
+        scenario.executeStatement(promptClient, TRUNCATE);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
 
-            CqlResponse response = deliverAfterRetry(client, GRANT, "REVOKE SELECT ON KEYSPACE music FROM reader");
+        scenario.simulation.await(scenario.connectClient(2).execute(QUORUM, INSERT, sendMicros));
 
-            assertThat(response.error()).as("response to the delayed GRANT").isNotNull();
-        }
+        assertThat(scenario.executeStatement(promptClient, SELECT)).isEmpty();
+    }
+
+    @Test
+    void refusesDelayedGrantOnNewConnection() {
+        CqlResponse response =
+                deliverAfterRetry(scenario.connectClient(0), GRANT, "REVOKE SELECT ON KEYSPACE music FROM reader");
+
+        assertThat(response.message()).contains("could undo a later change");
+        assertThat(scenario.getNode(0).getMetadata().getRole("reader").grants()).isEmpty();
     }
 
     private CqlResponse deliverAfterRetry(String statement, String laterStatement) {

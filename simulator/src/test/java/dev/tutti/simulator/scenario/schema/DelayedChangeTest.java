@@ -3,6 +3,7 @@ package dev.tutti.simulator.scenario.schema;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
@@ -32,6 +33,38 @@ class DelayedChangeTest {
     @BeforeEach
     void createTable() {
         requireSuccess(truncatingClient, CREATE_TABLE);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        TRUNCATE + ", 0",
+        TRUNCATE + ", 2",
+        TRUNCATE + ", 60",
+        "DROP TABLE music.pairs, 2",
+        "DROP KEYSPACE music, 2",
+        "ALTER TABLE music.pairs DROP value, 2"
+    })
+    void keepsWriteThatOvertakesFirstStatementOfConnection(String change, int delaySeconds) {
+        long sendMicros = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofSeconds(delaySeconds));
+        scenario.executeStatement(writingClient, INSERT);
+
+        CqlResponse response = executeStatement(scenario.connectClient(2), change, sendMicros);
+
+        assertThat(scenario.executeStatement(writingClient, SELECT)).containsExactly(1);
+        assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
+    }
+
+    @Test
+    void keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate() {
+        scenario.executeStatement(truncatingClient, TRUNCATE);
+        // The driver sent this execution just before it read the response to the first.
+        long sendMicros = scenario.getTimestamp();
+        scenario.executeStatement(truncatingClient, INSERT);
+
+        executeStatement(scenario.connectClient(1), TRUNCATE, sendMicros);
+
+        assertThat(scenario.executeStatement(truncatingClient, SELECT)).containsExactly(1);
     }
 
     @Test
@@ -89,8 +122,8 @@ class DelayedChangeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {-3600, -30, 30})
-    void appliesTruncateOfClientWithConstantClockOffset(int offsetSeconds) {
+    @CsvSource({"-3600, later writes", "-30, later writes", "30, ms ahead"})
+    void refusesTruncateOfClientWithWrongClock(int offsetSeconds, String expectedCause) {
         long offsetMicros = TimeUnit.SECONDS.toMicros(offsetSeconds);
         CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
         requireSuccess(writingClient, INSERT);
@@ -98,7 +131,12 @@ class DelayedChangeTest {
                         .values())
                 .containsExactly(1);
 
-        assertTruncateSucceeds(client, scenario.getTimestamp() + offsetMicros);
+        CqlResponse response = executeStatement(client, TRUNCATE, scenario.getTimestamp() + offsetMicros);
+
+        assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
+        assertThat(response.message()).contains(expectedCause, "clock");
+        assertThat(requireSuccess(writingClient, SELECT).values()).containsExactly(1);
+        requireSuccess(writingClient, INSERT);
     }
 
     @ParameterizedTest

@@ -172,7 +172,8 @@ class InterruptedChangeTest {
         scenario.simulation.runFor(SETTLE_TIME);
 
         assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
-        assertThat(scenario.simulation.await(response).message()).contains("not applied", "timed out");
+        assertThat(scenario.simulation.await(response).message())
+                .contains("not applied", isIntentDecided ? "timed out" : "later writes");
     }
 
     @ParameterizedTest
@@ -244,24 +245,27 @@ class InterruptedChangeTest {
         var response = scenario.simulation.await(client.execute(QUORUM, TRUNCATE, sendMicros));
 
         assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
-        assertThat(response.error()).isEqualTo(ErrorCode.UNAVAILABLE);
+        assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
     }
 
     @Test
-    void appliesRepeatedTruncateOfClientWhoseClockHasFallenBehind() {
+    void refusesEveryTruncateWhoseTimestampPrecedesWrite() {
         startCluster(3, 3);
         CqlClient client = frontEnds.connect(coordinator, 0, FrontEnds.ADMINISTRATOR);
         long timestamp = scenario.getTimestamp();
-        scenario.simulation.await(client.execute(QUORUM, SELECT, timestamp));
         scenario.simulation.runFor(SETTLE_TIME);
         requireSuccess(survivor, INSERT);
 
+        for (int index = 1; index <= 2; index++) {
+            assertThat(scenario.simulation
+                            .await(client.execute(QUORUM, TRUNCATE, timestamp + index))
+                            .error())
+                    .isEqualTo(ErrorCode.INVALID);
+        }
+
+        assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
         assertThat(scenario.simulation
-                        .await(client.execute(QUORUM, TRUNCATE, timestamp + 1))
-                        .error())
-                .isEqualTo(ErrorCode.UNAVAILABLE);
-        assertThat(scenario.simulation
-                        .await(client.execute(QUORUM, TRUNCATE, timestamp + 2))
+                        .await(client.execute(QUORUM, TRUNCATE, scenario.getTimestamp()))
                         .message())
                 .isEmpty();
     }
@@ -394,7 +398,7 @@ class InterruptedChangeTest {
                 .isEqualTo(ErrorCode.WRITE_TIMEOUT);
         assertThat(execute(survivor, QUORUM, SELECT).values()).containsExactly(1);
         assertThat(scenario.simulation
-                        .await(submit(survivor, drop, timestamp + 1))
+                        .await(submit(survivor, drop, scenario.getTimestamp()))
                         .message())
                 .isEmpty();
     }
@@ -402,7 +406,10 @@ class InterruptedChangeTest {
     @Test
     void requiresAllMembersForTruncateThatReusesExpiredTimestamp() {
         startCluster(3, 3);
-        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).message())
+        long timestamp = scenario.getTimestamp();
+        assertThat(scenario.simulation
+                        .await(submit(coordinator, TRUNCATE, timestamp))
+                        .message())
                 .isEmpty();
         scenario.cluster
                 .getNodes()
@@ -411,7 +418,9 @@ class InterruptedChangeTest {
         requireSuccess(coordinator, INSERT);
         scenario.isolateNode(survivor);
 
-        assertThat(scenario.simulation.await(submit(coordinator, TRUNCATE, 1)).error())
+        assertThat(scenario.simulation
+                        .await(submit(coordinator, TRUNCATE, timestamp))
+                        .error())
                 .isEqualTo(ErrorCode.UNAVAILABLE);
         assertThat(execute(coordinator, QUORUM, SELECT).values()).containsExactly(1);
     }

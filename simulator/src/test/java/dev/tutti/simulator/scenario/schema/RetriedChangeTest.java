@@ -58,13 +58,13 @@ class RetriedChangeTest {
 
     @ParameterizedTest
     @CsvSource({
-        "Java driver, TRUNCATE music.pairs, INVALID",
-        "Java driver, ALTER TABLE music.pairs ADD other int, IS_BOOTSTRAPPING",
-        "Java driver, SELECT value FROM music.pairs, IS_BOOTSTRAPPING",
-        "Python Driver, TRUNCATE music.pairs, IS_BOOTSTRAPPING",
-        "Node.js Driver, TRUNCATE music.pairs, IS_BOOTSTRAPPING"
+        "Java driver, TRUNCATE music.pairs",
+        "Java driver, ALTER TABLE music.pairs ADD other int",
+        "Java driver, SELECT value FROM music.pairs",
+        "Python Driver, TRUNCATE music.pairs",
+        "Node.js Driver, TRUNCATE music.pairs"
     })
-    void allowsOnlySafeRetryAfterPromptRefusal(String driverName, String statement, ErrorCode expectedError) {
+    void sendsEveryDriverTheSameRefusal(String driverName, String statement) {
         scenario.getNode(2).getMachine().getDisk().setCapacityBytes(0);
         requireSuccess("CREATE TABLE music.others (key int PRIMARY KEY)");
         scenario.simulation.runFor(Duration.ofSeconds(1));
@@ -74,7 +74,7 @@ class RetriedChangeTest {
         assertThat(scenario.simulation
                         .await(submitStatement(2, driverName, statement))
                         .error())
-                .isEqualTo(expectedError);
+                .isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
     @ParameterizedTest
@@ -101,8 +101,7 @@ class RetriedChangeTest {
 
     @Test
     void keepsWriteIfSpeculativeExecutionArrivesAfterDecisionOfOriginal() {
-        // The start of a process counts as a write.
-        scenario.simulation.runFor(Duration.ofSeconds(5));
+
         requireSuccess(TRUNCATE);
         scenario.cluster
                 .getNodes()
@@ -113,7 +112,7 @@ class RetriedChangeTest {
 
         requireSuccess(INSERT);
 
-        assertThat(scenario.simulation.await(duplicate).message()).contains("just made the same change");
+        assertThat(scenario.simulation.await(duplicate).message()).contains("later writes");
         assertThat(requireSuccess(SELECT).values()).containsExactly(1);
     }
 
@@ -130,7 +129,7 @@ class RetriedChangeTest {
         CqlResponse response = scenario.simulation.await(delayedClient.execute(QUORUM, TRUNCATE, sendMicros));
 
         assertThat(requireSuccess(SELECT).values()).containsExactly(1);
-        assertThat(response.message()).contains("just made the same change");
+        assertThat(response.message()).contains("later writes");
     }
 
     @Test

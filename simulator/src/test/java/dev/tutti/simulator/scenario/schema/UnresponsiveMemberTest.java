@@ -157,6 +157,8 @@ class UnresponsiveMemberTest {
                 first.getMetadata().getNodeByAddress(unresponsive.getAddress()).id();
         scenario.simulation.await(
                 first.call(node -> node.getCluster().propose(new RingChange.RemoveNode(unresponsiveId))));
+        // The member may have coordinated a write whose timestamp is this far ahead.
+        scenario.simulation.runFor(Duration.ofSeconds(2));
 
         requireSuccess(first, "DROP TABLE shop.pairs", CREATE_TABLE);
     }
@@ -350,7 +352,7 @@ class UnresponsiveMemberTest {
 
         assertThat(truncateTable(second, timestamp).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
         assertThat(execute(first, SELECT).values()).containsExactly(1);
-        assertThat(truncateTable(second, timestamp + 1)).isEqualTo(SUCCESS);
+        assertThat(truncateTable(second, scenario.getTimestamp())).isEqualTo(SUCCESS);
         assertThat(execute(first, SELECT)).isEqualTo(SUCCESS);
     }
 

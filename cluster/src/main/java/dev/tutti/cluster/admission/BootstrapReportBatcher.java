@@ -1,10 +1,11 @@
-package dev.tutti.cluster.paxos;
+package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.RingChange.ReportBootstrapped;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.UUID;

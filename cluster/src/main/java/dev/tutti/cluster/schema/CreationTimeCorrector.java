@@ -1,16 +1,20 @@
-package dev.tutti.cluster.paxos;
+package dev.tutti.cluster.schema;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.cluster.metadata.StatementRecord;
+import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.time.TimeService;
 import java.util.function.IntPredicate;
+import java.util.stream.LongStream;
 
 /**
- * Has the first live acceptor correct the creation times that clocks recorded while all of them were ahead. Confined to
+ * Has the first live acceptor correct the creation times and statement timestamps that clocks recorded while all of them were ahead. Confined to
  * the control loop.
  */
-public final class CreationTimeCorrector {
+final class CreationTimeCorrector {
 
     private static final double CHECK_INTERVALS = 5;
 
@@ -26,7 +30,7 @@ public final class CreationTimeCorrector {
         this.time = time;
     }
 
-    public static void start(MemberContext context, Proposer proposer, IntPredicate isAlive, TimeService time) {
+    static void start(MemberContext context, Proposer proposer, IntPredicate isAlive, TimeService time) {
         var corrector = new CreationTimeCorrector(context, proposer, isAlive, time);
         context.loop().scheduleRepeatedly(context.toNanos(CHECK_INTERVALS), corrector::checkTables);
     }
@@ -39,8 +43,11 @@ public final class CreationTimeCorrector {
                 .limit(1)
                 .anyMatch(nodeId -> nodeId == context.localNodeId());
         if (isResponsible
-                && metadata.getTables().stream()
-                        .anyMatch(table -> table.gracePolicy().isCreatedInFuture(wallMicros))
+                && LongStream.concat(
+                                metadata.getTables().stream()
+                                        .mapToLong(table -> table.gracePolicy().creationMicros()),
+                                metadata.getStatementRecords().stream().mapToLong(StatementRecord::timestampMicros))
+                        .anyMatch(recordedMicros -> GracePolicy.isInFuture(recordedMicros, wallMicros))
                 && time.isWallTimeTrusted(wallMicros)) {
             // The next check repeats a proposal that fails.
             var _ = proposer.propose(new SchemaChange.CorrectCreationTimes());

@@ -1,6 +1,5 @@
-package dev.tutti.cluster.paxos;
+package dev.tutti.cluster.log;
 
-import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
@@ -16,7 +15,7 @@ import java.util.function.IntPredicate;
  * Finds the smallest heap among the members. An unresponsive one counts with its last answer, if any. Confined to the
  * control loop.
  */
-final class HeapSurvey {
+public final class HeapSurvey {
     private static final double TIMEOUT_INTERVALS = 1;
 
     record Query(UUID clusterId) implements MemberContext.Request {}
@@ -29,7 +28,7 @@ final class HeapSurvey {
     private final long localHeapBytes;
     private final Map<Long, Long> heapBytesByDiskId = new HashMap<>();
 
-    HeapSurvey(MemberContext context, IntPredicate isAlive, long localHeapBytes) {
+    public HeapSurvey(MemberContext context, IntPredicate isAlive, long localHeapBytes) {
         this.context = context;
         this.isAlive = isAlive;
         this.localHeapBytes = localHeapBytes;
@@ -37,7 +36,7 @@ final class HeapSurvey {
     }
 
     /** Asks every live member. Never fails. */
-    CompletableFuture<?> queryMembers() {
+    public CompletableFuture<?> queryMembers() {
         return Futures.collect(context.getMetadata().getNodes().stream()
                 .filter(node -> node.id() != context.localNodeId() && isAlive.test(node.id()))
                 .map(this::queryMember)
@@ -56,7 +55,7 @@ final class HeapSurvey {
     }
 
     /** @param departingIds the members whose departures are being proposed, and whose heaps therefore do not count */
-    long getMinHeapBytes(List<Integer> departingIds) {
+    public long getMinHeapBytes(List<Integer> departingIds) {
         return context.getMetadata().getNodes().stream()
                 .filter(node -> !node.state().isDeparting() && !departingIds.contains(node.id()))
                 .map(node -> node.id() == context.localNodeId()

@@ -1,10 +1,11 @@
-package dev.tutti.cluster.paxos;
+package dev.tutti.cluster.schema;
 
 import dev.tutti.cluster.change.ConfirmEpochApplied;
 import dev.tutti.cluster.log.EpochApplicationWaiter;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.PendingChange;
+import dev.tutti.cluster.paxos.Proposer;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -14,7 +15,7 @@ import java.util.stream.LongStream;
  * Removes pending changes from the metadata once every member holds them durably. The statement's node does so at once.
  * The first live acceptor does it for a change that some member missed. Confined to the control loop.
  */
-public final class EpochApplicationConfirmer {
+final class EpochApplicationConfirmer {
     private static final double CHECK_INTERVALS = 1;
 
     /** Keeps a statement within the Java driver's 2 s timeout. The proposal continues afterwards. */
@@ -27,7 +28,7 @@ public final class EpochApplicationConfirmer {
     private final IntPredicate isAlive;
     private boolean isChecking;
 
-    public EpochApplicationConfirmer(
+    EpochApplicationConfirmer(
             MemberContext context,
             Proposer proposer,
             EpochBroadcaster broadcaster,
@@ -40,13 +41,13 @@ public final class EpochApplicationConfirmer {
         this.isAlive = isAlive;
     }
 
-    public void start() {
+    void start() {
         context.log().addListener(_ -> maybeScheduleCheck());
         maybeScheduleCheck();
     }
 
     /** Removes the changes that this node knows to be applied, and completes within a bounded time. Never fails. */
-    public CompletableFuture<?> confirmEpochApplications() {
+    CompletableFuture<?> confirmEpochApplications() {
         CompletableFuture<?> confirmation = proposeConfirmation();
         return confirmation.isDone()
                 ? confirmation

@@ -1,0 +1,165 @@
+package dev.tutti.cluster.change;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.metadata.Role;
+import dev.tutti.cluster.metadata.StatementRecord;
+import dev.tutti.core.bytes.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The position of one statement in the order of the clients' timestamps. Only the statement's proposer checks it. */
+public final class StatementOrder {
+    /** No table has more columns. */
+    private static final int MAX_PROPERTY_COUNT = 1024;
+
+    private final List<StatementRecord> records = new ArrayList<>();
+    private final long timestampMicros;
+    private final long maxConcurrentMicros;
+    private final @Nullable Reason ignoredReason;
+
+    /**
+     * @param maxConcurrentMicros a statement with a higher timestamp is later than this one
+     * @param ignoredReason the rejection that IF [NOT] EXISTS turns into success, or null
+     */
+    public StatementOrder(
+            MetadataChange change, long timestampMicros, long maxConcurrentMicros, @Nullable Reason ignoredReason) {
+        this.timestampMicros = timestampMicros;
+        this.ignoredReason = ignoredReason;
+        // Repeating a swap of two names would undo it, so a renaming conflicts with its own records.
+        this.maxConcurrentMicros = change instanceof TypeChange.RenameFields && maxConcurrentMicros == timestampMicros
+                ? timestampMicros - 1
+                : maxConcurrentMicros;
+        addProperties(change);
+    }
+
+    private void addProperties(MetadataChange change) {
+        switch (change) {
+            case SchemaChange.CreateKeyspace _,
+                    SchemaChange.CreateTable _,
+                    SchemaChange.AddColumns _,
+                    RoleChange.CreateRole _ -> ChangeScope.of(change).paths().forEach(path -> addProperty(path, false));
+            case SchemaChange.DropKeyspace _,
+                    SchemaChange.DropTable _,
+                    SchemaChange.DropColumns _,
+                    SchemaChange.TruncateTable _,
+                    RoleChange.DropRole _ -> ChangeScope.of(change).paths().forEach(path -> addProperty(path, true));
+            case SchemaChange.AlterKeyspace alteration ->
+                addValue(List.of("keyspace", alteration.keyspace()), "replication", alteration.replication());
+            case SchemaChange.AlterTableOptions options -> {
+                List<String> path = List.of("keyspace", options.keyspace(), "table", options.table());
+                addValue(path, "gc_grace_seconds", options.gcGraceSeconds());
+                addValue(path, "default_time_to_live", options.defaultTtlSeconds());
+                addValue(path, "comment", options.comment());
+                addValue(path, "import_mode", options.isInImportMode());
+            }
+            case TypeChange typeChange -> addTypeProperties(typeChange);
+            case RoleChange.AlterRole alteration -> {
+                addValue(List.of("role", alteration.role()), "credentials", alteration.passwordHash());
+                addValue(List.of("role", alteration.role()), "superuser", alteration.isSuperuser());
+            }
+            case RoleChange.GrantPermissions(var role, var grants) ->
+                grants.forEach(grant -> addGrant(role, grant, false));
+            case RoleChange.RevokePermissions(var role, var grants) ->
+                grants.forEach(grant -> addGrant(role, grant, true));
+            default -> throw new IllegalArgumentException("no statement makes change=" + change);
+        }
+    }
+
+    private void addTypeProperties(TypeChange change) {
+        List<String> path = List.of("keyspace", change.keyspace(), "type", change.type());
+        switch (change) {
+            case TypeChange.CreateType _ -> addProperty(path, false);
+            case TypeChange.DropType _ -> addProperty(path, true);
+            case TypeChange.AddField addition ->
+                addProperty(appendNames(path, "field", addition.field().name()), false);
+            case TypeChange.RenameFields renaming ->
+                renaming.renamings().forEach(names -> {
+                    addProperty(appendNames(path, "field", names.oldName()), true);
+                    addProperty(appendNames(path, "field", names.newName()), false);
+                });
+        }
+    }
+
+    /** The drop of a role or of a keyspace removes the grant, so it is recorded below both. */
+    private void addGrant(String role, Role.Grant grant, boolean isRemoval) {
+        String permission = grant.permission().name();
+        String keyspace = grant.keyspace();
+        addProperty(
+                List.of(
+                        "role",
+                        role,
+                        "permission",
+                        permission,
+                        "on",
+                        Objects.requireNonNullElse(keyspace, "all keyspaces")),
+                isRemoval);
+        if (keyspace != null) {
+            addProperty(List.of("keyspace", keyspace, "permission", permission, "of", role), isRemoval);
+        }
+    }
+
+    private void addValue(List<String> objectPath, String name, @Nullable Object value) {
+        if (value != null) {
+            long valueHash = Bytes.computeHash(value.toString().getBytes(UTF_8));
+            records.add(new StatementRecord(appendNames(objectPath, name), false, valueHash, timestampMicros));
+        }
+    }
+
+    private void addProperty(List<String> path, boolean isRemoval) {
+        if (records.size() < MAX_PROPERTY_COUNT) {
+            records.add(new StatementRecord(path, isRemoval, 0, timestampMicros));
+        }
+    }
+
+    private static List<String> appendNames(List<String> path, String... names) {
+        return Stream.concat(path.stream(), Stream.of(names)).toList();
+    }
+
+    /**
+     * Rejects the statement if one of knownRecords is later and conflicts with it: as OUTCOME_UNKNOWN if an attempt with
+     * its timestamp has been applied, and otherwise as UNSAFE.
+     */
+    public void requireNoLaterStatement(List<StatementRecord> knownRecords) {
+        StatementRecord later = knownRecords.stream()
+                .filter(known -> known.timestampMicros() > maxConcurrentMicros
+                        && records.stream().anyMatch(record -> record.conflictsWith(known)))
+                .max(Comparator.comparingLong(StatementRecord::timestampMicros))
+                .orElse(null);
+        if (later == null) {
+            return;
+        }
+        String cause = "its timestamp " + timestampMicros + " is not after " + later.timestampMicros()
+                + ", so it could undo a later change"
+                + (later.isFloor() ? "" : " of " + String.join(" ", later.path()));
+        throw knownRecords.containsAll(records)
+                ? new ChangeFailedException(
+                        Reason.OUTCOME_UNKNOWN,
+                        "an earlier attempt was applied, and this one was not applied again: " + cause)
+                : new ChangeFailedException(
+                        Reason.UNSAFE,
+                        "the change was not applied: " + cause
+                                + ". Repeat the statement if it is still intended. If this recurs, check the clients'"
+                                + " clocks, or see cql.statement_order_tolerance");
+    }
+
+    /**
+     * Returns what the statement adds to knownRecords. A statement that succeeds without a
+     * change is recorded too, because a delayed GRANT would undo a REVOKE that found nothing to revoke.
+     *
+     * @param rejection of the statement's change, or null if that was applied
+     */
+    Optional<RecordStatement> createChange(
+            List<StatementRecord> knownRecords, @Nullable ChangeFailedException rejection) {
+        boolean isSuccess = rejection == null || rejection.getReason() == ignoredReason;
+        return isSuccess && !knownRecords.containsAll(records)
+                ? Optional.of(new RecordStatement(List.copyOf(records)))
+                : Optional.empty();
+    }
+}

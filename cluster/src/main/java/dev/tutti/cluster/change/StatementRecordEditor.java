@@ -1,0 +1,61 @@
+package dev.tutti.cluster.change;
+
+import dev.tutti.cluster.metadata.GracePolicy;
+import dev.tutti.cluster.metadata.StatementRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Maintains the builder's {@link StatementRecord}s. */
+final class StatementRecordEditor {
+    static final int MAX_RECORD_COUNT = 4096;
+    static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    private record Key(List<String> path, boolean isRemoval) {}
+
+    private StatementRecordEditor() {}
+
+    /** A record that expires raises the floor, so no statement or write that it would refuse is ever accepted. */
+    static void addRecords(MetadataBuilder builder, List<StatementRecord> added) {
+        var recordsByKey = new LinkedHashMap<Key, StatementRecord>();
+        Stream.concat(builder.statementRecords.stream(), added.stream())
+                .forEach(record -> recordsByKey.merge(
+                        new Key(record.path(), record.isRemoval()),
+                        record,
+                        (old, latest) ->
+                                latest.withTimestamp(Math.max(old.timestampMicros(), latest.timestampMicros()))));
+        List<StatementRecord> records = recordsByKey.values().stream()
+                .sorted(Comparator.comparingLong(StatementRecord::timestampMicros))
+                .toList();
+        var retained = new ArrayList<StatementRecord>();
+        long floorMicros = Long.MIN_VALUE;
+        for (int index = 0; index < records.size(); index++) {
+            StatementRecord record = records.get(index);
+            if (record.isFloor()
+                    || index < records.size() - MAX_RECORD_COUNT
+                    || record.timestampMicros() < builder.confirmedMicros - RETENTION_MICROS) {
+                floorMicros = record.timestampMicros();
+            } else {
+                retained.add(record);
+            }
+        }
+        if (floorMicros != Long.MIN_VALUE) {
+            retained.addFirst(new StatementRecord(List.of(), true, 0, floorMicros));
+        }
+        builder.statementRecords = List.copyOf(retained);
+    }
+
+    /** Lowers the timestamps that were recorded while all clocks were ahead, and returns whether there was one. */
+    static boolean correctFutureRecords(MetadataBuilder builder) {
+        List<StatementRecord> previous = builder.statementRecords;
+        builder.statementRecords = previous.stream()
+                .map(record -> GracePolicy.isInFuture(record.timestampMicros(), builder.latestMicros)
+                        ? record.withTimestamp(builder.latestMicros)
+                        : record)
+                .toList();
+        return !builder.statementRecords.equals(previous);
+    }
+}

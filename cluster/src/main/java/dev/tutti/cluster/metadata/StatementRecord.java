@@ -1,0 +1,51 @@
+package dev.tutti.cluster.metadata;
+
+import java.util.List;
+
+/**
+ * The highest timestamp of the statements that have set or removed one property of the schema or roles. It orders a
+ * statement that arrives late.
+ *
+ * @param path as in {@link PendingChange}. The record with the empty path is the floor, which replaces expired records.
+ * @param isRemoval whether the statements dropped, truncated or revoked the property, with everything below its path
+ * @param valueHash of the value that was set, or 0 if the property only exists or not
+ */
+public record StatementRecord(List<String> path, boolean isRemoval, long valueHash, long timestampMicros) {
+    private static final int MAX_NAME_LENGTH = 64;
+
+    public StatementRecord {
+        path = shortenPath(path);
+    }
+
+    /** Bounds the size of the metadata. A collision between two shortened names can only cause a refusal. */
+    private static List<String> shortenPath(List<String> path) {
+        return path.stream()
+                .map(name -> name.length() <= MAX_NAME_LENGTH
+                        ? name
+                        : name.substring(0, name.offsetByCodePoints(0, MAX_NAME_LENGTH / 4)) + "#" + name.hashCode())
+                .toList();
+    }
+
+    public StatementRecord withTimestamp(long newTimestampMicros) {
+        return new StatementRecord(path, isRemoval, valueHash, newTimestampMicros);
+    }
+
+    public boolean isFloor() {
+        return path.isEmpty();
+    }
+
+    /** Returns whether this is the removal of otherPath or of an object that contains it. */
+    public boolean removesPath(List<String> otherPath) {
+        return isRemoval && PendingChange.isPrefix(path, shortenPath(otherPath));
+    }
+
+    /** Returns whether applying this record's statement after that of later could undo later, or act on a newer object. */
+    public boolean conflictsWith(StatementRecord later) {
+        if (later.isRemoval) {
+            return PendingChange.isPrefix(later.path, path) && !(isRemoval && path.equals(later.path));
+        }
+        return isRemoval
+                ? PendingChange.isPrefix(path, later.path)
+                : path.equals(later.path) && valueHash != later.valueHash;
+    }
+}

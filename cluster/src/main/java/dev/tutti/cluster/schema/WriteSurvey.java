@@ -1,0 +1,183 @@
+package dev.tutti.cluster.schema;
+
+import dev.tutti.cluster.change.ChangeFailedException;
+import dev.tutti.cluster.change.ChangeFailedException.Reason;
+import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.metadata.ChangeIntent;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the members for the highest timestamp of the writes that a TRUNCATE or DROP would delete, and answers that question
+ * from this node's {@link WriteGate}s. Confined to the control loop, but for {@link #addGate}.
+ */
+final class WriteSurvey {
+    /** By how much a member of protocol version 4 rounds the arrival of its last write up. */
+    private static final double IDLE_TIME_RESOLUTION_INTERVALS = 0.05;
+
+    record Query(UUID clusterId, ChangeIntent intent) implements MemberContext.Request {}
+
+    /**
+     * @param idleNanos the age of the last write, which is all that protocol version 4 sends and reads
+     * @param maxTimestampMicros of the writes that the intent would invalidate and did not delay, or {@link Long#MIN_VALUE}
+     * @param gapEndMicros the timestamps of the writes that arrived before this wall time are unknown; null if all are known
+     */
+    record Report(
+            long idleNanos,
+            @Nullable Long maxTimestampMicros,
+            @Nullable Long gapEndMicros) {}
+
+    /** The writes before a restart of this node or the departure of another, to the tables below nextTableId. */
+    private record Gap(long endNanos, int nextTableId) {}
+
+    private static final RpcMethod<Query, Report> GET_REPORT =
+            new RpcMethod<>("intent.idleTime", Query.class, Report.class);
+
+    private final MemberContext context;
+    private final StatementClock clock;
+    private final List<WriteGate> gates = new CopyOnWriteArrayList<>();
+
+    /** As of each intent's publication, since later writes wait for its end. */
+    private final Map<ChangeIntent, Long> maxTimestampsByIntent = new HashMap<>();
+
+    private Set<Integer> memberIds = Set.of();
+    private @Nullable Gap gap;
+
+    WriteSurvey(MemberContext context, StatementClock clock) {
+        this.context = context;
+        this.clock = clock;
+    }
+
+    /** @param hasRunBefore whether an earlier process may have coordinated writes as this member */
+    void start(boolean hasRunBefore) {
+        if (hasRunBefore) {
+            recordGap();
+        }
+        context.register(GET_REPORT, (_, query) -> CompletableFuture.completedFuture(createReport(query.intent())));
+        context.log().addListener(this::handleMetadata);
+        handleMetadata(context.getMetadata());
+        context.loop().scheduleRepeatedly(context.intervalNanos(), () -> gates.forEach(WriteGate::removeObsoleteState));
+    }
+
+    void addGate(WriteGate gate) {
+        gates.add(gate);
+    }
+
+    private void recordGap() {
+        gap = new Gap(
+                context.getNowNanos(),
+                context.getMetadata().getCheckpoint().schema().nextTableId());
+    }
+
+    private void handleMetadata(ClusterMetadata metadata) {
+        Set<Integer> newMemberIds = metadata.getNodes().stream()
+                .filter(node -> node.state() != NodeState.REMOVING)
+                .map(NodeInfo::id)
+                .collect(Collectors.toSet());
+        if (!newMemberIds.containsAll(memberIds)) {
+            recordGap();
+        }
+        memberIds = newMemberIds;
+        maxTimestampsByIntent.keySet().retainAll(metadata.getIntents());
+        metadata.getIntents().forEach(intent -> maxTimestampsByIntent.computeIfAbsent(intent, this::findMaxTimestamp));
+    }
+
+    private long findMaxTimestamp(ChangeIntent intent) {
+        long maxMicros = Long.MIN_VALUE;
+        for (TableMetadata table : context.getMetadata().getTables()) {
+            for (int index : listInvalidatedIndexes(intent, table)) {
+                for (WriteGate gate : gates) {
+                    maxMicros = Math.max(maxMicros, gate.getMaxTimestamp(table.id(), index));
+                }
+            }
+        }
+        return maxMicros;
+    }
+
+    private List<Integer> listInvalidatedIndexes(ChangeIntent intent, TableMetadata table) {
+        return WriteGate.listInvalidatedIndexes(intent, WriteGate.getKeyspaceName(table, context.getMetadata()), table);
+    }
+
+    private Report createReport(ChangeIntent intent) {
+        Long publishedMicros = maxTimestampsByIntent.get(intent);
+        // A member with a full disk has not published the intent, and refuses writes instead.
+        long maxMicros = publishedMicros == null ? findMaxTimestamp(intent) : publishedMicros;
+        Long gapEndMicros = findGapEndMicros(intent);
+        long lastWriteMicros = Math.max(0, gapEndMicros == null ? maxMicros : Math.max(maxMicros, gapEndMicros));
+        return new Report(
+                TimeUnit.MICROSECONDS.toNanos(clock.getWallMicros() - lastWriteMicros), maxMicros, gapEndMicros);
+    }
+
+    private @Nullable Long findGapEndMicros(ChangeIntent intent) {
+        if (gap == null) {
+            return null;
+        }
+        long endMicros = clock.toWallMicros(gap.endNanos());
+        int nextTableId = gap.nextTableId();
+        // A disk that was rolled back lacks tables that the earlier process wrote.
+        boolean isAffected = context.getMetadata().getTables().stream()
+                .filter(table -> table.id() < nextTableId || table.gracePolicy().creationMicros() < endMicros)
+                .anyMatch(table -> !listInvalidatedIndexes(intent, table).isEmpty());
+        return isAffected ? endMicros : null;
+    }
+
+    /**
+     * Completes once all of members, which delay or refuse the writes that intent would invalidate, have confirmed that they
+     * coordinated none with a timestamp above maxMicros. Otherwise fails with {@link ChangeFailedException}.
+     */
+    CompletableFuture<?> requireNoLaterWrite(
+            ChangeIntent intent, List<NodeInfo> members, long maxMicros, long maxLeadMicros) {
+        long startMicros = clock.getWallMicros();
+        return Futures.collect(members.stream()
+                .map(member -> queryMember(member, intent)
+                        .thenAccept(report -> checkReport(report, startMicros, maxMicros, maxLeadMicros)))
+                .toList());
+    }
+
+    private CompletableFuture<Report> queryMember(NodeInfo member, ChangeIntent intent) {
+        return context.rpc()
+                .call(
+                        context.getControlEndpoint(context.getMetadata(), member.id()),
+                        GET_REPORT,
+                        new Query(context.getClusterId(), intent),
+                        context.toNanos(IntentCoordinator.MEMBER_TIMEOUT_INTERVALS))
+                .exceptionallyCompose(_ -> CompletableFuture.failedFuture(IntentCoordinator.createRefusal(
+                        "the request to " + member.address() + " failed or timed out")));
+    }
+
+    private void checkReport(Report report, long startMicros, long maxMicros, long maxLeadMicros) {
+        long writeMicros = report.maxTimestampMicros() != null
+                ? report.maxTimestampMicros()
+                : startMicros
+                        - TimeUnit.NANOSECONDS.toMicros(report.idleNanos())
+                        - TimeUnit.NANOSECONDS.toMicros(context.toNanos(IDLE_TIME_RESOLUTION_INTERVALS));
+        if (writeMicros > maxMicros) {
+            throw new ChangeFailedException(
+                    Reason.UNSAFE,
+                    "the change was not applied: it would delete later writes, whose timestamps reach " + writeMicros
+                            + ". Stop the writes to the table, and repeat the statement. If there are none, check the"
+                            + " clients' clocks. cql.statement_order_tolerance permits an overlap");
+        }
+        if (report.gapEndMicros() != null && report.gapEndMicros() + maxLeadMicros > maxMicros) {
+            throw new ChangeFailedException(
+                    Reason.UNSAFE,
+                    "the change was not applied: it could delete later writes, because a node has restarted or left, and"
+                            + " the timestamps of its writes may reach " + (report.gapEndMicros() + maxLeadMicros)
+                            + ". Repeat the statement in " + TimeUnit.MICROSECONDS.toMillis(maxLeadMicros) + " ms");
+        }
+    }
+}
