@@ -12,4 +12,6 @@ silently removed other cells and all cell deletes.
 
 **Cost.** If a column is dropped within an hour of a full restart, a replayed write from up to the stop's length before the drop is refused instead of hidden.
 
+**Later.** Writes from before both times were still acknowledged and discarded, which lost those of a slow client. [They are now refused too](../../design/client-clocks.md).
+
 **Test.** `SharedClockFaultTest.refusesExplicitTimestampThatMayBeAfterADropDuringAJump`.

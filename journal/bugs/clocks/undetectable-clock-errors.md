@@ -1,6 +1,6 @@
 # A timestamp from a fast client, or from clocks that are all fast, outranks later writes
 
-**Found by** a model-run review of the documented limits. Not fixed.
+**Found by** a model-run review of the documented limits. Fixed for clients beyond two limits. No design can fix the rest, which docs/guarantees.md states.
 
 **How it shows.** A write gets a timestamp two minutes ahead, from its client or from nodes whose clocks have all been ahead for 20 s. Later writes of the cell
 are acknowledged and lose for two minutes. While all clocks are ahead, reads also expire values early.
@@ -9,15 +9,12 @@ are acknowledged and lose for two minutes. While all clocks are ahead, reads als
 after it. Every clock reading and message is the same in both, so a node that refuses in the first refuses for good in the second. A longer hold only moves the
 limit, and lengthens the outage after each real correction. Likewise a restart with clocks a day ahead equals a stop of a day. Only an external time source separates them.
 
-**Why none exists for clients.** The protocol makes the timestamp the order of writes, and a fast clock sends the same bytes as a deliberate future timestamp.
+**The fix for clients.** This entry first claimed that none exists, since a fast clock sends the same bytes as a deliberate future timestamp. That is true, but
+both do the same harm, so [both are now refused](../../design/client-clocks.md), as is a default timestamp from a slow clock.
 
-| Option | Why not |
-|---|---|
-| Lower the limit of one hour | Refuses what released programs may send, and a slow client still loses |
-| Replace the timestamp with the coordinator's | A driver's retry would outrank later writes |
-| Report a write that loses | Needs a read per write, and retries and imports are meant to lose |
+**Why none exists within the limits.** A client that is 1 s slow and whose request arrives at once sends the same bytes, at the same moment, as a right client whose
+request took 1 s. The second must succeed, or every delay would be an error. A client that is 1 s fast looks the same as a right client at a node that is 1 s slow, which
+`cluster.max_clock_offset` permits. A lower limit only moves the boundary.
 
-A write that is repeated after a `TRUNCATE` is likewise the same request as an import of an old row into the emptied table. One that is timestamped before a
-column's drop is ordered before it, as in Cassandra; where that order is in doubt, [it is refused](readded-column-clocks-ahead.md).
-
-**Test.** `SharedClockFaultTest.timestampFromFastClocksOutranksLaterWritesUntilItsTime` shows both cases, and that they end at the timestamp.
+**Tests.** `SharedClockFaultTest.timestampFromFastClocksOutranksLaterWritesUntilItsTime` and `ClientClockTest.timestampWithinTheLimitOutranksLaterWritesUntilItsTime` show
+what remains, and that it ends at the timestamp. `ClientClockTest.returnsWriteThatFollowsWriteOfFastClient` holds the fix.
