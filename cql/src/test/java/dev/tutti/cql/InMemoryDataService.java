@@ -21,25 +21,30 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One copy of all data, which uses the freedoms of the {@link DataService} contract at random: it answers at once or
  * later and out of order, and ends reads and range scans early.
  */
 final class InMemoryDataService implements DataService {
+    private static final int MAX_WORK_LIMIT_BYTES = 16 << 20;
 
     private final EventLoop loop;
     private final ClusterService cluster;
@@ -49,6 +54,11 @@ final class InMemoryDataService implements DataService {
     private final List<Mutation> mutations = new ArrayList<>();
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private Runnable readListener = () -> {};
+    private final Map<ReplicaBinding, Object> replicasByBinding = new IdentityHashMap<>();
+
+    /** Identifies the replica whose rows are in partitions. */
+    private Object replica = new Object();
+
     private boolean areWritesApplied = true;
     private long lastTimestamp;
     private int readCount;
@@ -81,7 +91,7 @@ final class InMemoryDataService implements DataService {
         maxDelayNanos = maxDelay.toNanos();
     }
 
-    /** Ends each read after rowCount live rows whatever its limits, as the largest read does, and none earlier. */
+    /** Ends each read after rowCount live rows as the largest read does, or after half as many if its work limit is lower. */
     void setMaxReadRowCount(int rowCount) {
         maxReadRowCount = rowCount;
     }
@@ -132,11 +142,14 @@ final class InMemoryDataService implements DataService {
         });
     }
 
-    /** Returns what restores the current rows, so that reads can alternate between the states of two replicas. */
+    /** Returns what restores the current rows, so that reads can alternate between states of which none follows from another, as those of two replicas do. A bound read fails if the state is not that of its binding's first read. */
     Runnable captureRows() {
         var copy = new TreeMap<PartitionKey, NavigableMap<byte[], byte[]>>();
         partitions.forEach((key, rows) -> copy.put(key, new TreeMap<>(rows)));
-        return () -> copy.forEach((key, rows) -> partitions.put(key, new TreeMap<>(rows)));
+        return () -> {
+            replica = copy;
+            copy.forEach((key, rows) -> partitions.put(key, new TreeMap<>(rows)));
+        };
     }
 
     void apply(Mutation mutation) {
@@ -152,7 +165,11 @@ final class InMemoryDataService implements DataService {
     }
 
     @Override
-    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    public void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback) {
         readCount++;
         reservedBytes += command.reservedBytes();
         peakReservedBytes = Math.max(peakReservedBytes, reservedBytes);
@@ -163,6 +180,9 @@ final class InMemoryDataService implements DataService {
                     public void onSuccess(ReadResult result) {
                         if (result.rows().length > command.reservedBytes()) {
                             onFailure(new RequestFailure.ExceedsReservation(result.rows().length));
+                        } else if (binding != null
+                                && replicasByBinding.computeIfAbsent(binding, _ -> replica) != replica) {
+                            onFailure(new RequestFailure.Failed(1, 0, 1, "the bound replica did not answer"));
                         } else {
                             reservedBytes -= command.reservedBytes();
                             callback.onSuccess(result);
@@ -187,7 +207,8 @@ final class InMemoryDataService implements DataService {
         boolean endsEarly = loop.getRandom().nextInt(4) == 0;
         int rowLimit = endsEarly ? 1 : command.liveRowLimit();
         if (maxReadRowCount > 0) {
-            rowLimit = Math.min(command.liveRowLimit(), maxReadRowCount);
+            boolean isLargest = command.workLimitBytes() == MAX_WORK_LIMIT_BYTES;
+            rowLimit = Math.min(command.liveRowLimit(), isLargest ? maxReadRowCount : maxReadRowCount / 2);
         }
         TableMetadata table = cluster.getMetadata().getTable(command.key().tableId());
         builder.begin(command.selectPartition(command.key(), rowLimit)

@@ -298,22 +298,78 @@ class PagingTest {
     }
 
     @Test
-    void countsBesideWritesAtTheHeadWhileRepairOmitsEarlierDeletes() {
-        client.run("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(0, 30) + ")");
-        // In reverse order, each state has another first row, and the first 40 have one tombstone fewer than the one
-        // before.
-        var states = new ArrayDeque<Runnable>();
-        for (int index = 0; index < 140; index++) {
-            client.run("UPDATE t SET v = '" + index + "' WHERE k = 1 AND c = 0");
-            if (index >= 100) {
-                client.run("DELETE FROM t WHERE k = 1 AND c = " + index);
-            }
-            states.push(node.data.captureRows());
-        }
-        node.data.setMaxReadRowCount(10);
-        node.data.setReadListener(() -> states.pop().run());
+    void showsWholeWriteInLargeResponseFromDifferingReplicas() {
+        client.run("UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 1, 2, 3)");
+        Runnable selectLaggingReplica = node.data.captureRows();
+        client.run("UPDATE t SET v = '2' WHERE k = 1 AND c IN (0, 1, 2, 3)");
+        Runnable selectCurrentReplica = node.data.captureRows();
+        node.data.setMaxReadRowCount(2);
 
-        assertThat(client.select("SELECT count(*) FROM t WHERE k = 1")).containsExactly("30");
+        for (int readIndex = 1; readIndex <= 10; readIndex++) {
+            int hedgedRead = node.data.getReadCount() + readIndex;
+            node.data.setReadListener(
+                    () -> (node.data.getReadCount() == hedgedRead ? selectCurrentReplica : selectLaggingReplica).run());
+
+            // The client's default level is ONE.
+            assertThat(Set.copyOf(client.select("SELECT v FROM t WHERE k = 1")))
+                    .as("values of one response")
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void countsWholeWriteWhoseDeletionIsRepairedDuringTheCount() {
+        client.run("UPDATE t SET v = '1' WHERE k = 1 AND c IN (1, 2, 3, 4)");
+        // Once its tombstones are purged, the partition looks as it did before the write.
+        Runnable deleteAndRepairPair = node.data.captureRows();
+        client.run("UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 5)");
+        Runnable writePair = node.data.captureRows();
+        node.data.setMaxReadRowCount(3);
+
+        for (int readIndex = 1; readIndex <= 10; readIndex++) {
+            int overlappingRead = node.data.getReadCount() + readIndex;
+            node.data.setReadListener(
+                    () -> (node.data.getReadCount() == overlappingRead ? writePair : deleteAndRepairPair).run());
+
+            assertThat(client.select("SELECT count(*) FROM t WHERE k = 1").getFirst())
+                    .as("count beside a short-lived pair of rows")
+                    .isIn("4", "6");
+        }
+    }
+
+    @Test
+    void countsAPartitionWhoseMiddleRowIsUpdatedDuringEveryRead() {
+        createPartitionBeyondOneRead();
+        applyBeforeReads(0, Collections.nCopies(200, "UPDATE t SET v = '1' WHERE k = 1 AND c = 9"));
+
+        assertThat(client.select("SELECT count(*) FROM t WHERE k = 1")).containsExactly("20");
+    }
+
+    @Test
+    void showsWholeWriteThatMakesRowsOutgrowTheirRead() {
+        for (int skippedReadCount = 0; skippedReadCount < 25; skippedReadCount++) {
+            client.run("DELETE FROM t WHERE k = 1");
+            createPartitionBeyondOneRead();
+            applyBeforeReads(
+                    skippedReadCount, List.of("UPDATE t SET v = '0' WHERE k = 1 AND c IN (" + joinRange(10, 40) + ")"));
+
+            assertThat(client.select("SELECT count(*) FROM t WHERE k = 1").getFirst())
+                    .isIn("20", "50");
+
+            node.data.setReadListener(() -> {});
+            node.data.setWritesApplied(true);
+        }
+    }
+
+    /** The guarantees state this limit. */
+    @Test
+    void readsEachPageAtItsOwnMoment() {
+        insertRows(1, 4, "old");
+        node.data.setMaxReadRowCount(8);
+        applyBeforeReads(1, List.of("UPDATE t SET v = 'new' WHERE k = 1 AND c IN (0, 1, 2, 3)"));
+
+        assertThat(client.selectPages("SELECT v FROM t WHERE k = 1", 2))
+                .containsExactly(List.of("'old'", "'old'"), List.of("'new'", "'new'"));
     }
 
     @Test

@@ -22,6 +22,7 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.lang.management.ManagementFactory;
@@ -30,6 +31,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the time and allocation from request bytes to response bytes, with a data service that answers at once from
@@ -135,7 +137,11 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
-    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    public void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback) {
         callback.onSuccess(result);
     }
 

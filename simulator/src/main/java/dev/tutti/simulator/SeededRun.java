@@ -6,6 +6,7 @@ import dev.tutti.simulator.fault.FaultProfile;
 import dev.tutti.simulator.fault.FaultSchedule;
 import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.statement.LargeResponseWorkload;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
 import dev.tutti.simulator.workload.RandomWorkload;
@@ -22,6 +23,7 @@ public final class SeededRun {
     private static final Logger LOGGER = LoggerFactory.getLogger(SeededRun.class);
     private static final Duration INSPECTION_INTERVAL = Duration.ofMillis(500);
     private static final int RUNS_PER_LONG_STALL = 16;
+    private static final int RUNS_PER_LARGE_RESPONSE_WORKLOAD = 4;
 
     /**
      * @param failure the broken promise or the unexpected exception; null if the run passed
@@ -69,6 +71,10 @@ public final class SeededRun {
         LOGGER.info("{}", cluster.getLayout());
         cluster.form();
 
+        var largeResponses = new LargeResponseWorkload(cluster);
+        if (random.nextInt(RUNS_PER_LARGE_RESPONSE_WORKLOAD) == 0) {
+            largeResponses.start();
+        }
         var workload = new RandomWorkload(
                 cluster,
                 random.nextInt(2, random.nextInt(4) == 0 ? 100 : 20),
@@ -97,7 +103,9 @@ public final class SeededRun {
         }
         workload.stop();
         statements.stop();
+        largeResponses.stop();
         recovery.requireConvergence();
+        largeResponses.requireRecovery();
         if (runsStatements) {
             statements.requireRecovery();
         }

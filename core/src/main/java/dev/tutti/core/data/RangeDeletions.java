@@ -125,6 +125,15 @@ public final class RangeDeletions {
                 .sum();
     }
 
+    /** Returns a hash that depends only on the effect, and not on the tombstones that cause it. */
+    public long computeHash() {
+        long hash = 0;
+        for (int index = 0; index < keys.length; index++) {
+            hash += Bytes.combineHashes(Bytes.computeHash(keys[index]), timestamps[index]);
+        }
+        return hash;
+    }
+
     /** Returns the timestamp up to which the current row, a regular one, is deleted; or {@link Atoms#NO_DELETION}. */
     long findTimestamp(RowCursor row) {
         return keys.length == 0

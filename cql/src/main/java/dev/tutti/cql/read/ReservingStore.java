@@ -9,12 +9,14 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the replicas within a statement's {@link ResultMemory}. Each command states what is reserved for it, and is sent
- * again with more if a replica's result is larger. Confined to the shard's loop.
+ * Reads the replicas within a statement's {@link ResultMemory}. Each command states what is reserved for it, and fails
+ * with {@link RequestFailure.ExceedsReservation} if a replica's result is larger. Confined to the shard's loop.
  */
 final class ReservingStore implements PartitionSource {
     /** Covers a wave of answers to a range scan, which is planned to fill one page of it. */
@@ -42,25 +44,30 @@ final class ReservingStore implements PartitionSource {
     }
 
     @Override
-    public void read(ReadCommand command, RequestCallback<ReadResult> callback) {
+    public void read(ReadCommand command, @Nullable ReplicaBinding binding, RequestCallback<ReadResult> callback) {
         int limitBytes = memory.getReadLimitBytes();
         long byteCount = limitBytes + sliceBytes;
         if (!memory.tryBeginRead(byteCount)) {
             return;
         }
-        dataService.read(command.withReservedBytes(limitBytes), consistency, new Exchange<>(byteCount, callback) {
-            @Override
-            boolean tryHoldResult(ReadResult result) {
-                memory.holdResult(result.rows().length);
-                return true;
-            }
+        dataService.read(
+                command.withReservedBytes(limitBytes), consistency, binding, new Exchange<>(byteCount, callback) {
+                    @Override
+                    boolean tryHoldResult(ReadResult result) {
+                        memory.holdResult(result.rows().length);
+                        return true;
+                    }
+                });
+    }
 
-            @Override
-            void retry(int resultBytes) {
-                memory.raiseReadLimit(resultBytes);
-                read(command, callback);
-            }
-        });
+    @Override
+    public void raiseReadLimit(int resultBytes) {
+        memory.raiseReadLimit(resultBytes);
+    }
+
+    @Override
+    public void raiseRangeScanLimit(int resultBytes) {
+        rangeScanBytes = resultBytes + MIN_RANGE_SCAN_BYTES;
     }
 
     @Override
@@ -79,12 +86,6 @@ final class ReservingStore implements PartitionSource {
                     boolean tryHoldResult(PartitionPage page) {
                         return memory.tryHoldRangeScan(rangeScanBytes);
                     }
-
-                    @Override
-                    void retry(int resultBytes) {
-                        rangeScanBytes = resultBytes + MIN_RANGE_SCAN_BYTES;
-                        listPartitions(command, callback);
-                    }
                 });
     }
 
@@ -99,8 +100,6 @@ final class ReservingStore implements PartitionSource {
 
         abstract boolean tryHoldResult(T result);
 
-        abstract void retry(int resultBytes);
-
         @Override
         public final void onSuccess(T result) {
             memory.endRead(byteCount);
@@ -112,15 +111,7 @@ final class ReservingStore implements PartitionSource {
         @Override
         public final void onFailure(RequestFailure failure) {
             memory.endRead(byteCount);
-            if (!(failure instanceof RequestFailure.ExceedsReservation(int resultBytes))) {
-                callback.onFailure(failure);
-            } else if (!attempt.isEnded()) {
-                try {
-                    retry(resultBytes);
-                } catch (RuntimeException exception) {
-                    attempt.fail(exception);
-                }
-            }
+            callback.onFailure(failure);
         }
     }
 }

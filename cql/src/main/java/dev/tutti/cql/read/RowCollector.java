@@ -13,7 +13,10 @@ import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Builds the response to a SELECT from the rows that the shard's row view shows. Confined to the shard's loop. */
+/**
+ * Builds the response to a SELECT from the rows that the shard's row view shows. A partition may be read more than once, so
+ * a subclass must be able to return to its state at the last {@link #setMark}. Confined to the shard's loop.
+ */
 abstract sealed class RowCollector {
     /** A result that is not paged, or a single row, may be this many times as large as a page. */
     private static final long MAX_RESULT_FACTOR = 16;
@@ -38,23 +41,10 @@ abstract sealed class RowCollector {
     /** Adds the current row. */
     abstract void addRow();
 
-    /** Remembers the rows so far, for {@link #resetToMark}. */
+    /** Remembers the rows of the finished partitions, for {@link #resetToMark}. */
     final void setMark() {
         markedRowCount = rowCount;
         markedByteCount = buffer == null ? 0 : buffer.length();
-    }
-
-    record Mark(long rowCount, int byteCount) {}
-
-    final Mark getMark() {
-        return new Mark(markedRowCount, markedByteCount);
-    }
-
-    /** Removes the rows that were added since mark was set. */
-    final void resetTo(Mark mark) {
-        markedRowCount = mark.rowCount();
-        markedByteCount = mark.byteCount();
-        resetToMark();
     }
 
     /** Removes the rows that were added since {@link #setMark}, at which the response must not have been full. */

@@ -133,20 +133,20 @@ final class SelectPlan implements Plan {
             int remainingCount = state == null ? rowLimit : Math.min(rowLimit, state.remainingRowCount());
             collector = new RowCollector.Page(attempt, selection, remainingCount, pageSize);
         }
-        var template = new SelectExecution.ReadTemplate(
+        var template = new ReadTemplate(
                 table,
                 slices,
                 ordering.isReversed(),
                 partitionRowLimit,
                 !restrictions.hasClusteringRelation(),
                 restrictions.evaluateFilter(attempt));
-        var execution = new SelectExecution(attempt, store, template, collector, state);
+        var page = new PageAssembler(attempt, store, template, collector, state);
         if (restrictions.hasPartitionKey()) {
             List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
             reserveKeys(attempt, keys, key -> key.bytes().length);
-            execution.readPartitions(slices.isEmpty() ? List.of() : keys);
+            page.readPartitions(slices.isEmpty() ? List.of() : keys);
         } else {
-            execution.scan(restrictions.evaluateTokenSpan(attempt));
+            page.scan(restrictions.evaluateTokenSpan(attempt));
         }
     }
 

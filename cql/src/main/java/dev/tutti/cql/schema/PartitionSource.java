@@ -4,11 +4,19 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
+import org.jspecify.annotations.Nullable;
 
 /** The read side of a {@link DataService}, which system tables provide too. */
 public interface PartitionSource {
-    void read(ReadCommand command, RequestCallback<ReadResult> callback);
+    void read(ReadCommand command, @Nullable ReplicaBinding binding, RequestCallback<ReadResult> callback);
+
+    /** Makes later reads admit a result of resultBytes, which exceeded the reservation of an earlier one. */
+    default void raiseReadLimit(int resultBytes) {}
+
+    /** The same for range scans. */
+    default void raiseRangeScanLimit(int resultBytes) {}
 
     /** Returns whether another read may start while earlier results are not consumed. */
     default boolean tryReserveReadAhead() {

@@ -14,6 +14,7 @@ import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A system table's rows in the stored row format, so that SELECT treats it like any other table. Filled by one thread,
@@ -64,7 +66,7 @@ final class SystemTableContent implements PartitionSource {
     }
 
     @Override
-    public void read(ReadCommand command, RequestCallback<ReadResult> callback) {
+    public void read(ReadCommand command, @Nullable ReplicaBinding binding, RequestCallback<ReadResult> callback) {
         var rows = new ByteWriter();
         NavigableMap<byte[], byte[]> partition = partitions.get(command.key());
         if (partition != null) {

@@ -2,61 +2,60 @@ package dev.tutti.cql.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Atoms;
-import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RowDigestTest {
-    private static final PartitionKey KEY = new PartitionKey(1, 0, new byte[] {1});
+    private static final ReadCommand COMMAND = new ReadCommand(
+            new PartitionKey(1, 0, new byte[] {1}), List.of(createSlice(2, 6)), false, Integer.MAX_VALUE, 0);
 
-    /** At nowSeconds = 0 the tombstones are recent. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 60})
-    void reportsNoChangeForNewerRangeTombstoneInLaterResult(long nowSeconds) {
-        assertThat(computeDigest(nowSeconds, 2, 1).isUnchangedSince(computeDigest(nowSeconds, 2, 1)))
-                .as("identical results with the newest tombstone in the first")
-                .isTrue();
-        assertThat(computeDigest(nowSeconds, 1, 3).isUnchangedSince(computeDigest(nowSeconds, 1, 2)))
-                .as("results after another range delete")
-                .isFalse();
+    private record Deletion(int start, int end, long timestamp) {}
 
-        assertThat(computeDigest(nowSeconds, 1, 2).isUnchangedSince(computeDigest(nowSeconds, 1, 2)))
-                .as("identical results with the newest tombstone in the second")
-                .isTrue();
+    @Test
+    void reportsEveryRangeDeleteThatIsTheNewestOverSomeKey() {
+        RowDigest digest = computeDigest(new Deletion(2, 3, 1), new Deletion(4, 5, 3));
+
+        assertThat(computeDigest(new Deletion(2, 3, 1), new Deletion(4, 5, 3))).isEqualTo(digest);
+        assertThat(computeDigest(new Deletion(2, 3, 1), new Deletion(4, 5, 4))).isNotEqualTo(digest);
+        assertThat(computeDigest(new Deletion(2, 3, 2), new Deletion(4, 5, 3)))
+                .as("after a delayed delete that is not the newest of the result")
+                .isNotEqualTo(digest);
+        assertThat(computeDigest(new Deletion(2, 4, 1), new Deletion(4, 5, 3))).isNotEqualTo(digest);
+    }
+
+    /** A replica returns or leaves out such tombstones depending on its memory and its compactions. */
+    @Test
+    void ignoresRangeTombstonesThatAreSupersededOrOutsideTheSlices() {
+        assertThat(computeDigest(new Deletion(0, 3, 1), new Deletion(1, 4, 2), new Deletion(6, 9, 3)))
+                .isEqualTo(computeDigest(new Deletion(2, 4, 2)));
     }
 
     @Test
-    void reportsDelayedRangeDeleteThatIsNotTheNewest() {
-        assertThat(computeDigest(0, 2, 3).isUnchangedSince(computeDigest(0, 1, 3)))
-                .isFalse();
+    void reportsTombstonesThatReplicasOnlyHash() {
+        assertThat(RowDigest.compute(COMMAND, new ReadResult(Bytes.EMPTY, null, false, 7, 0)))
+                .isNotEqualTo(RowDigest.compute(COMMAND, ReadResult.EMPTY));
     }
 
-    /** Adds two results, each with only the range tombstone on its side of the boundary, as TombstoneWindow selects. */
-    private static RowDigest computeDigest(long nowSeconds, long firstHlcTime, long secondHlcTime) {
-        byte[] firstKey = RowKeys.createRegularKey(new byte[] {1});
-        byte[] boundary = RowKeys.createRegularKey(new byte[] {2});
-        var command = new ReadCommand(KEY, List.of(RowSlice.ALL), false, Integer.MAX_VALUE, nowSeconds);
-        var digest = new RowDigest(null);
-        digest.addRows(command, encodeRangeTombstone(firstKey, firstHlcTime));
-        digest.addRows(command.resumeAt(boundary, Integer.MAX_VALUE), encodeRangeTombstone(boundary, secondHlcTime));
-        return digest;
-    }
-
-    private static byte[] encodeRangeTombstone(byte[] prefix, long hlcTime) {
+    private static RowDigest computeDigest(Deletion... deletions) {
         var writer = new RowListWriter();
-        writer.beginRow(RowKeys.createRangeTombstoneKey(RowSlice.ofPrefix(prefix)));
-        writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, hlcTime);
-        writer.endRow();
-        var mutation = new Mutation(KEY, writer.output().toByteArray());
-        mutation.assignHlcTime(hlcTime);
-        return mutation.rows();
+        for (Deletion deletion : deletions) {
+            writer.beginRow(RowKeys.createRangeTombstoneKey(createSlice(deletion.start(), deletion.end())));
+            writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, deletion.timestamp());
+            writer.endRow();
+        }
+        return RowDigest.compute(COMMAND, new ReadResult(writer.output().toByteArray(), null));
+    }
+
+    private static RowSlice createSlice(int start, int end) {
+        return new RowSlice(
+                RowKeys.createRegularKey(new byte[] {(byte) start}), RowKeys.createRegularKey(new byte[] {(byte) end}));
     }
 }

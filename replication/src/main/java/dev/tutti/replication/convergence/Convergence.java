@@ -67,6 +67,9 @@ public interface Convergence {
      */
     long getRangeWatermark(int keyspaceId, int range);
 
+    /** Returns a random number that changes whenever this shard starts or begins a rebuild, and so may have lost atoms. */
+    long getIncarnation();
+
     /** Returns the least watermark of the ranges, or nothing unless all of them are {@link ReadReadiness#READY}. */
     OptionalLong findWatermarkIfReady(int keyspaceId, BitSet ranges);
 

@@ -231,6 +231,11 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
+    public long getIncarnation() {
+        return table.getIncarnation();
+    }
+
+    @Override
     public long getRangeWatermark(int keyspaceId, int range) {
         KeyspaceReplicas keyspace = table.getKeyspace(keyspaceId);
         return keyspace == null ? NO_WATERMARK : keyspace.getDurableWatermark(range);

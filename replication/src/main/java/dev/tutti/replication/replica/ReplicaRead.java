@@ -31,6 +31,9 @@ public record ReplicaRead(
     /** Set in every message, because protocol version 4 reads the final {@link ReadCommand#lastKeyColumnId} only then. */
     private static final int HAS_LAST_KEY_COLUMN = 32;
 
+    /** The response ends with the replica's incarnation. Earlier releases ignore the flag. */
+    public static final int REPORTS_INCARNATION = 64;
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }

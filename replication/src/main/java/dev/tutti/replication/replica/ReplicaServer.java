@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
- *           the trusted wall time or Long.MIN_VALUE (8 bytes)
+ *           the trusted wall time or Long.MIN_VALUE (8 bytes),
+ *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes)
  * </pre>
  */
 public final class ReplicaServer {
@@ -87,6 +88,7 @@ public final class ReplicaServer {
         shard.convergence().recordContact(sender.address());
         Fence fence = Fence.readFrom(payload);
         ReplicaRead request = ReplicaRead.readFrom(payload);
+        responder.reportsIncarnation = request.hasFlag(ReplicaRead.REPORTS_INCARNATION);
         var read = new QueuedRead(fence, request, responder);
         if (mustAwaitEpoch(fence, request.command().key(), sender)) {
             runAfterFetch(fence, responder, read);
@@ -153,6 +155,7 @@ public final class ReplicaServer {
         private final MessageType type;
         private final long requestId;
         private final int slot;
+        private boolean reportsIncarnation;
 
         RemoteResponder(Endpoint coordinator, MessageType type, ByteReader request) {
             this.coordinator = coordinator;
@@ -174,6 +177,9 @@ public final class ReplicaServer {
                     .writeVarLong(detail);
             result.writeTo(message);
             message.writeLong(shard.cluster().getTimeService().getClusterClock().getReportedWallMicros());
+            if (reportsIncarnation) {
+                message.writeLong(shard.convergence().getIncarnation());
+            }
             boolean isSent = shard.transport().send(coordinator, type, message);
             message.clear();
             return isSent;

@@ -75,6 +75,9 @@ abstract class CoordinatedRequest<T> {
         return false;
     }
 
+    /** Records the incarnation with which a replica's response ends, if the request has asked for it. */
+    void recordIncarnation(int slot, long incarnation) {}
+
     final boolean hasPassedClockCheck() {
         return hasPassedClockCheck;
     }

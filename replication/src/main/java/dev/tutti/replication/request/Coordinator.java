@@ -74,7 +74,7 @@ public final class Coordinator {
         routes = new RouteTable(shard, peerHealth, shardCount);
         coalescer = new ReadCoalescer(
                 new ReadBatcher(shard.loop(), shard.storage()::prefetch),
-                (command, consistency, callback) -> startRead(command, null, consistency, callback));
+                (command, consistency, callback) -> startRead(command, null, null, consistency, callback));
 
         long maxStartedBytes = Math.ceilDiv(settings.maxInFlightBytes(), STARTED_BYTES_DIVISOR);
         largeWrites = new AdmissionQueue<>(shard.loop(), maxStartedBytes, settings.timeout());
@@ -128,23 +128,25 @@ public final class Coordinator {
     void read(
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         counters.readCount++;
-        if (rangeScan == null) {
+        if (rangeScan == null && binding == null) {
             coalescer.add(command, consistency, callback);
         } else {
-            startRead(command, rangeScan, consistency, callback);
+            startRead(command, rangeScan, binding, consistency, callback);
         }
     }
 
     private void startRead(
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         if (admit(callback)) {
-            new ReadRequest(this, command, rangeScan, consistency, callback).start();
+            new ReadRequest(this, command, rangeScan, binding, consistency, callback).start();
         }
     }
 
@@ -208,6 +210,9 @@ public final class Coordinator {
             if (payload.hasRemaining()
                     && pauseGuard.isClockBehind(attempt.request.wallOriginMicros, payload.readLong())) {
                 attempt.failForUntrustedClock();
+            }
+            if (payload.hasRemaining()) {
+                attempt.request.recordIncarnation(slot, payload.readLong());
             }
             attempt.receive(slot, status, detail, result);
         }

@@ -4,6 +4,7 @@ import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import org.jspecify.annotations.Nullable;
 
 /** Coordinates requests for any partition of the cluster. Each shard loop has its own instance, confined to it. */
 public interface DataService {
@@ -33,8 +34,19 @@ public interface DataService {
     /**
      * Returns the merge of the replicas' answers, once it is durable on as many replicas as consistency requires. The
      * result shows each write whole, but may end at a {@link ReadResult#boundary} before it has enough live rows.
+     *
+     * @param binding if not null, ties the read to the earlier ones with the same binding, key and consistency
      */
-    void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback);
+    void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback);
+
+    /** The same without a binding. */
+    default void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+        read(command, consistency, null, callback);
+    }
 
     /**
      * Returns the first page of a range scan; follow {@link PartitionPage#next} for the rest. The span may be the whole

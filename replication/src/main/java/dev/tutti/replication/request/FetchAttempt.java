@@ -32,11 +32,12 @@ final class FetchAttempt extends ReadAttempt {
     FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
         super(read, route, command, aliveMask, 0, nowNanos);
         answers = new ReadResult[route.peers.length];
+        excludeReplicas(read.getExcludedMask(route));
     }
 
     @Override
     ReplicaRead createRead(int slot, int flags) {
-
+        flags |= read.getReplicaFlags();
         return firstAnswer == null
                 ? new ReplicaRead(command, read.rangeScan, flags, 0, Bytes.EMPTY)
                 : new ReplicaRead(
@@ -62,6 +63,9 @@ final class FetchAttempt extends ReadAttempt {
     void complete() {
         long nowNanos = coordinator.shard.getMonotonicNanos();
         coordinator.hedgePolicy.recordRead(nowNanos - startNanos);
+        if (!read.acceptReplicas(route, getSucceededMask())) {
+            return;
+        }
         if (hasMismatch) {
             reconcile(nowNanos);
         } else {

@@ -55,6 +55,11 @@ class QuorumTracker {
         return policy.getUsefulMask(succeededMask | (awaitedMask & ~slowMask)) & getIdleMask();
     }
 
+    /** Makes the idle replicas in mask count as failed, so that none of them is asked. */
+    final void excludeReplicas(int mask) {
+        failedMask |= mask & getIdleMask();
+    }
+
     /** Awaits the idle replicas in mask. */
     final void recordRequest(int mask) {
         awaitedMask |= mask & getIdleMask();

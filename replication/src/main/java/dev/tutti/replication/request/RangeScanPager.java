@@ -98,6 +98,7 @@ final class RangeScanPager {
             router.read(
                     command.createRead(request.afterKey).withReservedBytes(answerBytes),
                     request.scope,
+                    null,
                     consistency,
                     request);
         }

@@ -1,5 +1,7 @@
 package dev.tutti.replication.request;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
@@ -7,6 +9,7 @@ import dev.tutti.core.data.RangeValues;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.replica.ReplicaRead;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +40,26 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     final @Nullable RangeScanScope rangeScan;
 
     private final ReadCommand command;
+    private final @Nullable ReplicaBinding binding;
+
+    /** Whether an earlier read has chosen the replicas of binding. */
+    private final boolean isBound;
+
+    /** The table by which the last attempt of a bound read started. */
+    private @Nullable TableMetadata boundTable;
 
     ReadRequest(
             Coordinator coordinator,
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         super(coordinator, command.key(), coordinator.pauseGuard.readWallOriginMicros(), consistency, callback);
         this.command = command;
         this.rangeScan = rangeScan;
+        this.binding = binding;
+        isBound = binding != null && binding.hasReplicas();
     }
 
     @Override
@@ -68,8 +81,66 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
                         table.droppedColumnIds(),
                         repairedHlcTime,
                         chooseHashedHlcTime(route, aliveMask, repairedHlcTime));
+        if (binding != null && isBound) {
+            boundTable = table;
+            RequestFailure violation = checkBinding(binding, route, aliveMask);
+            if (violation != null) {
+                return violation;
+            }
+            visible = binding.applyVisibility(visible);
+        } else if (binding != null) {
+            binding.begin(table, route, getWatermark(route), visible);
+        }
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;
+    }
+
+    /** Returns the replicas whose answers the read must not use. */
+    int getExcludedMask(Route route) {
+        return binding == null || !isBound ? 0 : binding.getExcludedMask(route);
+    }
+
+    /** Returns the flags that each {@link ReplicaRead} of this request has. */
+    int getReplicaFlags() {
+        return binding == null ? 0 : ReplicaRead.REPORTS_INCARNATION;
+    }
+
+    @Override
+    void recordIncarnation(int slot, long incarnation) {
+        if (binding != null) {
+            binding.recordIncarnation(slot, incarnation);
+        }
+    }
+
+    /** Returns whether the read may use the answers of the replicas in answeredMask. If not, it has failed. */
+    boolean acceptReplicas(Route route, int answeredMask) {
+        if (binding == null) {
+            return true;
+        }
+        if (route.localSlot != Route.NO_SLOT) {
+            recordIncarnation(route.localSlot, coordinator.shard.convergence().getIncarnation());
+        }
+        if (!isBound) {
+            binding.setReplicas(answeredMask);
+            return true;
+        }
+        RequestFailure violation = checkBinding(binding, route, answeredMask);
+        if (violation != null) {
+            fail(violation);
+        }
+        return violation == null;
+    }
+
+    private @Nullable RequestFailure checkBinding(ReplicaBinding activeBinding, Route route, int availableMask) {
+        String cause =
+                activeBinding.findViolation(requireNonNull(boundTable), route, availableMask, getWatermark(route));
+        return cause == null
+                ? null
+                : new RequestFailure.Failed(
+                        route.getPolicy(consistency).getLimitingGroup(0).requiredCount(),
+                        0,
+                        0,
+                        describeShortfall(cause + " between two reads of a large partition"));
     }
 
     /**

@@ -24,7 +24,7 @@ final class Reconciler {
     private final RowSubtractor subtractor = new RowSubtractor();
 
     /**
-     * Merges answers up to the nearest of their boundaries. Beyond it one replica said nothing, so a row from another
+     * Merges answers, which have the same omitted hash, up to the nearest of their boundaries. Beyond it one replica said nothing, so a row from another
      * might be deleted; the result is then short, and the caller reads again with a higher limit.
      */
     Merge merge(ReadCommand command, List<ReadResult> answers) {
@@ -37,24 +37,21 @@ final class Reconciler {
         }
         ReadResult merged =
                 builder.build(boundary == null ? command : command.stopAt(boundary, command.liveRowLimit()), rows);
-        merged = new ReadResult(
+        boundary = merged.boundary() == null ? boundary : merged.boundary();
+        var result = new ReadResult(
                 deduplicateRows(merged.rows(), rows),
-                merged.boundary(),
-                merged.isAtWorkLimit(),
-                merged.omittedHash(),
-                merged.oversizeBytes());
-        if (merged.boundary() != null) {
-            boundary = merged.boundary();
-        }
+                boundary,
+                boundary != null && (isAtWorkLimit || merged.isAtWorkLimit()),
+                answers.getFirst().omittedHash(),
+                0);
         if (boundary == null) {
-            return createMerge(merged, command, merged.rows(), answers);
+            return createMerge(result, command, result.rows(), answers);
         }
         ReadCommand coveredCommand = command.stopAt(boundary, Integer.MAX_VALUE);
-
         return createMerge(
-                new ReadResult(merged.rows(), boundary, isAtWorkLimit || merged.isAtWorkLimit()),
+                result,
                 coveredCommand,
-                builder.build(coveredCommand, merged.rows()).rows(),
+                builder.build(coveredCommand, result.rows()).rows(),
                 answers);
     }
 

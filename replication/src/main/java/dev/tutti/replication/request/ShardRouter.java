@@ -75,12 +75,16 @@ public final class ShardRouter implements DataService {
     }
 
     @Override
-    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    public void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback) {
         ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
         if (guard == null) {
-            read(command, null, consistency, callback);
+            read(command, null, binding, consistency, callback);
         } else {
-            read(command.withNowSeconds(guard.minSeconds()), null, consistency, guard.guardRead(callback));
+            read(command.withNowSeconds(guard.minSeconds()), null, binding, consistency, guard.guardRead(callback));
         }
     }
 
@@ -93,15 +97,16 @@ public final class ShardRouter implements DataService {
     void read(
             ReadCommand command,
             @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
             ConsistencyLevel consistency,
             RequestCallback<ReadResult> callback) {
         int shard = getShard(command.key());
         if (shard == homeShard) {
-            home.read(command, rangeScan, consistency, callback);
+            home.read(command, rangeScan, binding, consistency, callback);
         } else {
             Link link = links[shard];
             link.outbound.execute(() -> link.coordinator.read(
-                    command, rangeScan, consistency, new ReturningCallback<>(link.inbound, callback)));
+                    command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

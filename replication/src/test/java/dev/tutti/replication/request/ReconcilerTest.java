@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,16 @@ class ReconcilerTest {
     private final Reconciler.Merge merge = reconciler.merge(
             new ReadCommand(PartitionKey.of(1, Bytes.EMPTY), List.of(RowSlice.ALL), false, 10, 0),
             List.of(createAnswer(ABSENT, 20, 10), createAnswer(ABSENT, 10, 20)));
+
+    @Test
+    void keepsHashOfOmittedAtoms() {
+        var command = new ReadCommand(PartitionKey.of(1, Bytes.EMPTY), List.of(RowSlice.ALL), false, 10, 0);
+        List<ReadResult> answers = List.of(
+                new ReadResult(createAnswer(10).rows(), null, false, 7, 0),
+                new ReadResult(createAnswer(20).rows(), null, false, 7, 0));
+
+        assertThat(reconciler.merge(command, answers).result().omittedHash()).isEqualTo(7);
+    }
 
     @Test
     void countsReplicaThatHasEveryMergedAtom() {

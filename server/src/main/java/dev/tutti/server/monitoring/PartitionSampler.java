@@ -10,11 +10,13 @@ import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.WriteAcknowledgement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Passes requests on, and keeps a uniform sample of the partitions that they address. Confined to one shard's loop. */
 final class PartitionSampler implements DataService {
@@ -78,9 +80,13 @@ final class PartitionSampler implements DataService {
     }
 
     @Override
-    public void read(ReadCommand command, ConsistencyLevel consistency, RequestCallback<ReadResult> callback) {
+    public void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback) {
         recordAccess(command.key());
-        delegate.read(command, consistency, callback);
+        delegate.read(command, consistency, binding, callback);
     }
 
     @Override

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a client learns from one response.
  *
  * @param error null on success
- * @param values the non-null values of all rows, whose columns must have type int
+ * @param values the non-null values of all rows, whose columns must be integers within the range of int
  */
 public record CqlResponse(@Nullable ErrorCode error, String message, List<String> warnings, List<Integer> values) {
     /** The outcome is unknown, as after a timeout. */
@@ -57,7 +57,7 @@ public record CqlResponse(@Nullable ErrorCode error, String message, List<String
         for (int count = body.readInt() * columnCount; count > 0; count--) {
             byte[] value = Wire.readBytes(body);
             if (value != null) {
-                values.add(Bytes.getInt(value, 0));
+                values.add(Bytes.getInt(value, value.length - Integer.BYTES));
             }
         }
         return values;

@@ -1,13 +1,17 @@
 package dev.tutti.simulator.statement;
 
+import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.Authenticator;
 import dev.tutti.cql.CqlService;
 import dev.tutti.cql.CqlSettings;
+import dev.tutti.replication.request.DataService;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,7 @@ public final class FrontEnds {
     private final SimulatedCluster cluster;
     private final CqlSettings settings;
     private final Map<SimulatedNode, CqlService> services = new HashMap<>();
+    private BiFunction<EventLoop, DataService, DataService> decorator = (_, service) -> service;
 
     public FrontEnds(SimulatedCluster cluster) {
         this(cluster, false);
@@ -40,6 +45,12 @@ public final class FrontEnds {
                 defaults.allowPartialWritesInLargeResults());
     }
 
+    /** Sets what replaces the data service of each shard's loop, and returns this. Call it before the first connection. */
+    public FrontEnds decorateDataServices(BiFunction<EventLoop, DataService, DataService> newDecorator) {
+        decorator = newDecorator;
+        return this;
+    }
+
     /** Opens a connection to a shard of a serving node, which logs in before its first statement. */
     public CqlClient connect(SimulatedNode node, int shard, String roleName) {
         return connect(node, shard, roleName, "");
@@ -58,13 +69,16 @@ public final class FrontEnds {
 
     private CqlService createService(SimulatedNode node) {
         node.getProcess().addExitListener(() -> services.remove(node));
+        List<DataService> dataServices = node.getDataNode().getDataServices();
         return CqlService.create(
                 settings,
                 node.getDataNode().getCluster(),
                 IntStream.range(0, node.getShardCount())
                         .mapToObj(node.getProcess()::getLoop)
                         .toList(),
-                node.getDataNode().getDataServices(),
+                IntStream.range(0, node.getShardCount())
+                        .mapToObj(shard -> decorator.apply(node.getProcess().getLoop(shard), dataServices.get(shard)))
+                        .toList(),
                 node.getDataNode()::estimateTableSizes,
                 new PlainAuthenticator(),
                 (_, _, _, _, _) -> {});

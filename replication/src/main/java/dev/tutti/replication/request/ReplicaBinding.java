@@ -1,0 +1,85 @@
+package dev.tutti.replication.request;
+
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.ReadCommand;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ties consecutive reads of one partition together, so that no change that reaches its replicas can disappear between two
+ * of them. The first read chooses the replicas, and the dead atoms that results omit. A later read fails unless it gets
+ * the same, from replicas that have neither lost data nor purged a tombstone that arrived since the first. See
+ * journal/design/large-responses.md.
+ *
+ * <p>Pass it to one read at a time. After a failure other than {@link RequestFailure.ExceedsReservation}, discard it. Only
+ * the coordinator of the current read accesses its state.
+ */
+public final class ReplicaBinding {
+    private final Map<Integer, Long> incarnationsBySlot = new HashMap<>();
+    private boolean hasIncarnationChanged;
+
+    /** The slots that answered the first read; 0 before that. */
+    private int replicaMask;
+
+    private long replicaSetVersion;
+    private long tableEpoch;
+    private long repairedHlcTime;
+    private long hashedHlcTime;
+
+    /** A range watermark from before the first read. Every atom that arrives later is above it. */
+    private long initialWatermark;
+
+    boolean hasReplicas() {
+        return replicaMask != 0;
+    }
+
+    /** Starts an attempt of the first read, whose command has the visibility of all reads. */
+    void begin(TableMetadata table, Route route, long watermark, ReadCommand command) {
+        incarnationsBySlot.clear();
+        hasIncarnationChanged = false;
+        replicaMask = 0;
+        replicaSetVersion = route.fence.version();
+        tableEpoch = table.modificationEpoch();
+        repairedHlcTime = command.repairedHlcTime();
+        hashedHlcTime = command.hashedHlcTime();
+        initialWatermark = watermark;
+    }
+
+    ReadCommand applyVisibility(ReadCommand command) {
+        return command.withVisibility(command.hiddenColumnIds(), repairedHlcTime, hashedHlcTime);
+    }
+
+    /** Returns the slots that must not answer. */
+    int getExcludedMask(Route route) {
+        return hasReplicas() ? route.allMask & ~replicaMask : 0;
+    }
+
+    /** Records what a replica reports with its answer. A node that runs an earlier release reports nothing. */
+    void recordIncarnation(int slot, long incarnation) {
+        hasIncarnationChanged |= incarnationsBySlot.computeIfAbsent(slot, _ -> incarnation) != incarnation;
+    }
+
+    void setReplicas(int answeredMask) {
+        replicaMask = answeredMask;
+    }
+
+    /**
+     * Returns why a read after the first cannot be joined with it, or null.
+     *
+     * @param availableMask the replicas that may answer the read, or that have
+     * @param watermark the highest that they have reported
+     */
+    @Nullable
+    String findViolation(TableMetadata table, Route route, int availableMask, long watermark) {
+        if (route.fence.version() != replicaSetVersion || table.modificationEpoch() != tableEpoch) {
+            return "the table or its replicas changed";
+        }
+        if ((replicaMask & ~availableMask) != 0 || hasIncarnationChanged) {
+            return "a replica stopped, restarted or began a rebuild";
+        }
+        return table.gracePolicy().getPurgeHorizonMicros(watermark) > initialWatermark
+                ? "repair advanced by more than the table's grace period"
+                : null;
+    }
+}
