@@ -44,13 +44,11 @@ final class StatementHandler {
     private final NodeCqlService service;
     private final StatementCache statements;
     private final Session session;
-
     private final PreparedIds preparedIds;
 
     StatementHandler(NodeCqlService service, Session session, DriverProfile driver) {
         this.service = service;
         this.session = session;
-
         statements = service.getStatements();
         preparedIds = driver.createPreparedIds(session.getShard().getLoop(), statements);
     }
@@ -100,14 +98,6 @@ final class StatementHandler {
         }
     }
 
-    private record SimpleExecution(
-            StatementHandler handler, String text, @Nullable String keyspaceName) implements Planner {
-        @Override
-        public void plan(StatementAttempt attempt) {
-            handler.executeSimple(attempt, text, keyspaceName);
-        }
-    }
-
     private void executePrepared(StatementAttempt attempt, StatementId id) {
         QueryOptions options = attempt.getOptions();
         CompiledStatement statement = preparedIds.requireStatement(id, options.skipsMetadata(), false);
@@ -122,7 +112,8 @@ final class StatementHandler {
     private Planner decodeQuery(StatementContext context, ByteReader body) {
         String text = Wire.readLongString(body);
         context.setOptions(QueryOptions.read(body));
-        return new SimpleExecution(this, text, session.getKeyspaceName());
+        String keyspaceName = session.getKeyspaceName();
+        return attempt -> executeSimple(attempt, text, keyspaceName);
     }
 
     private void executeSimple(StatementAttempt attempt, String text, @Nullable String keyspaceName) {
@@ -196,7 +187,6 @@ final class StatementHandler {
 
     private void executeBatch(StatementAttempt attempt, boolean isLogged, List<BatchEntry> entries) {
         begin(attempt, RequestKind.WRITE, BatchPlan.DESCRIPTION);
-
         List<Supplier<BoundStatement>> binders =
                 entries.stream().map(entry -> entry.resolver().get()).toList();
         compile(
@@ -210,7 +200,7 @@ final class StatementHandler {
      * A statement of a BATCH request.
      *
      * @param textLength 0 if it is prepared
-     * @param resolver runs on the loop, once per plan, and returns a binder that may run on any thread
+     * @param resolver runs on the loop, once per attempt, and returns a binder that may run on any thread
      */
     private record BatchEntry(int textLength, Supplier<Supplier<BoundStatement>> resolver) {}
 

@@ -146,10 +146,10 @@ final class JavaSubscriber extends EventSubscriber {
     private void finishRingRebuild(RingDifference difference) {
         if (pendingDifference == difference) {
             pendingDifference = null;
-            if (!readsAllNodesOnUnknownUp) {
-                closeAfterSchemaRefresh();
-            } else {
+            if (readsAllNodesOnUnknownUp) {
                 sendPeerEvent(NodeEvent.UP, difference);
+            } else {
+                closeAfterSchemaRefresh();
             }
         }
     }

@@ -29,7 +29,6 @@ public final class ResultMemory {
 
     private final Reservation reservation;
     private final StatementAttempt attempt;
-    private final Session session;
     private final ResultEstimate estimate;
     private final boolean isRestart;
 
@@ -54,10 +53,9 @@ public final class ResultMemory {
     /** @param previous that of an earlier attempt of the statement, if any */
     ResultMemory(StatementAttempt attempt, Plan plan, @Nullable ResultMemory previous) {
         this.attempt = attempt;
-        session = attempt.getSession();
-        reservation = session.getShard().getLoop().getMemory().createReservation(MemoryPool.RESULT);
+        reservation = attempt.getShard().getLoop().getMemory().createReservation(MemoryPool.RESULT);
 
-        estimate = session.getShard().getResultEstimate(plan);
+        estimate = attempt.getShard().getResultEstimate(plan);
         isRestart = previous != null;
         if (previous != null) {
             minReadLimitBytes = previous.minReadLimitBytes;
@@ -70,7 +68,7 @@ public final class ResultMemory {
     CompletableFuture<Void> start(boolean readsReplicas, long arrivalNanos) {
         long minBaseBytes = baseBytes;
         long byteCount = estimateReservation(minBaseBytes, readsReplicas);
-        ResultQueue queue = session.getResultQueue(byteCount);
+        ResultQueue queue = attempt.getSession().getResultQueue(byteCount);
         if (queue.tryReserve(reservation, byteCount)) {
             return null;
         }
@@ -156,7 +154,7 @@ public final class ResultMemory {
     /** A larger result would not fit the heap with its copies, even though it runs alone. */
     private void checkSize(long byteCount) {
         if (byteCount > MIN_SIZE_LIMIT_BYTES) {
-            MemoryAccount memory = session.getShard().getLoop().getMemory();
+            MemoryAccount memory = attempt.getShard().getLoop().getMemory();
             long limitBytes = Math.max(MIN_SIZE_LIMIT_BYTES, memory.getSharedCapacityBytes(MemoryPool.RESULT));
             if (byteCount > limitBytes) {
                 throw CqlException.limitExceeded("Size of a result, for this node's heap,", byteCount, limitBytes);

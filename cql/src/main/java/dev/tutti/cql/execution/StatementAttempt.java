@@ -292,11 +292,15 @@ public final class StatementAttempt {
         context.finish(null, startNanos);
     }
 
-    /** Responds with the error that failure denotes, unless an outdated plan may have caused it. */
+    /**
+     * Responds with the error that failure denotes, unless an outdated plan may have caused it. Drivers repeat a statement
+     * after most errors, so one that may have been applied always gets an error that leaves its outcome unknown.
+     */
     public void fail(Throwable failure) {
         CqlException error = context.toError(failure);
-        // A write that a replica may have applied can have been read and deleted before its table was truncated.
-        if (!mayBeApplied && evaluateFence() == Verdict.PLAN_AGAIN) {
+        if (mayBeApplied && error.getCode() != ErrorCode.WRITE_TIMEOUT && error.getCode() != ErrorCode.WRITE_FAILURE) {
+            failWithUnknownOutcome(String.valueOf(error.getMessage()), Failures.WriteType.SIMPLE);
+        } else if (!mayBeApplied && evaluateFence() == Verdict.PLAN_AGAIN) {
             retry(RetryReason.OUTDATED_PLAN);
         } else if (!isEnded) {
             isEnded = true;

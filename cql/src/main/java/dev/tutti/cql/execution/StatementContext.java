@@ -25,7 +25,6 @@ public final class StatementContext {
     private static final int MAX_EXEMPT_REQUEST_COUNT = 16;
 
     private final Session session;
-    private final CqlShard shard;
     private final int streamId;
     private final long arrivalNanos;
     private final StatementMemory memory;
@@ -40,9 +39,7 @@ public final class StatementContext {
     public StatementContext(Session session, int streamId) {
         this.session = session;
         this.streamId = streamId;
-        shard = session.getShard();
-        arrivalNanos = shard.getLoop().getClock().getMonotonicNanos();
-
+        arrivalNanos = session.getShard().getLoop().getClock().getMonotonicNanos();
         memory = new StatementMemory(session);
         session.addInFlightCount(1);
     }
@@ -54,7 +51,7 @@ public final class StatementContext {
      */
     public boolean tryAdmit() {
         boolean isExempt = !session.hasAccessedData() && session.getInFlightCount() <= MAX_EXEMPT_REQUEST_COUNT;
-        if (isExempt || shard.tryAdmit(session.getInFlightCount(), arrivalNanos)) {
+        if (isExempt || session.getShard().tryAdmit(session.getInFlightCount(), arrivalNanos)) {
             return true;
         }
         refuse(new CqlException(ErrorCode.OVERLOADED, "Too many requests in flight; nothing was executed"));
@@ -139,12 +136,13 @@ public final class StatementContext {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        shard.recordRequest(kind, error, arrivalNanos, attemptStartNanos, description);
+        session.getShard().recordRequest(kind, error, arrivalNanos, attemptStartNanos, description);
     }
 
     /** Passes a write through the shard's gate. */
     WriteGate.Verdict admitWrite(TableAccess access) {
-        WriteGate.Verdict verdict = shard.getWriteGate()
+        WriteGate.Verdict verdict = session.getShard()
+                .getWriteGate()
                 .admit(
                         access.table().getMetadata(),
                         access.writtenColumnIds(),

@@ -92,7 +92,7 @@ public final class StatementCache {
     }
 
     /** Returns the statement that was prepared under key, by any schema, or null. */
-    public @Nullable CompiledStatement findCached(UUID key) {
+    private @Nullable CompiledStatement findCached(UUID key) {
         CompiledStatement statement = preparedStatements.getIfPresent(key);
         return statement == null ? largeStatements.getIfPresent(key) : statement;
     }
