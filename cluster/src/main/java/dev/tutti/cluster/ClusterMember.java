@@ -25,6 +25,7 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.cluster.marker.DiskMarkerVoter;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
@@ -74,6 +75,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final DataLossRecorder dataLosses;
     private final RemovalGuard removals;
     private final CompletableFuture<Void> termination = new CompletableFuture<>();
+    /** Only ever fails, once the node is removed or replaced. */
+    private final CompletableFuture<ClusterMember> exclusion;
     /** This node in the last epoch that contained it. */
     private NodeInfo localNode;
 
@@ -137,6 +140,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 marker.recordStartElsewhere();
             }
         };
+        exclusion = context.log().withholdExclusions(this::isDeclaredDead).thenCompose(metadata -> {
+            var failure = new ExclusionException(metadata, true);
+            termination.completeExceptionally(failure);
+            return CompletableFuture.failedFuture(failure);
+        });
         addressCheck.accept(getMetadata());
         context.log().addListener(addressCheck);
         loop.scheduleRepeatedly(context.intervalNanos(), this::updateMinority);
@@ -223,7 +231,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private CompletableFuture<ClusterMember> startMember(ClusterSettings settings, StartupListener listener) {
         return RackCheck.requireRack(context, fetcher, localNode, settings)
                 .thenCompose(_ -> relocator.requireNoRunningCopy())
-                .thenCompose(_ -> startProtocols(listener));
+                .thenCompose(_ -> startProtocols(listener))
+                .applyToEither(exclusion, member -> member);
     }
 
     private CompletableFuture<ClusterMember> startProtocols(StartupListener listener) {
@@ -238,8 +247,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             maintenance.scheduleCheck();
         });
         return gossiper.start().thenCompose(_ -> relocate(listener)).thenApply(_ -> {
-            if (!isMember(getMetadata())) {
-                throw NodeStartup.createExclusion(getMetadata());
+            if (getMetadata().getNode(localNode.id()) == null) {
+                throw new ExclusionException(getMetadata(), true);
             }
             context.log().addListener(this::stopIfRelocated);
             return this;
@@ -273,20 +282,23 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         }
     }
 
-    private boolean isMember(ClusterMetadata metadata) {
+    /** A leaving node that is removed while it is cut off may learn only of an epoch after the end of that removal. */
+    private boolean isDeclaredDead(ClusterMetadata metadata) {
         NodeInfo node = metadata.getNode(localNode.id());
-        return node != null && node.diskId() == localNode.diskId() && node.state() != NodeState.REMOVING;
+        return node != null
+                ? node.diskId() != localNode.diskId() || node.state() == NodeState.REMOVING
+                : !hasLeftVoluntarily()
+                        || MemberHistory.of(metadata).deadDiskIds().contains(localNode.diskId());
     }
 
     private void handleMetadata(ClusterMetadata metadata) {
-        if (isMember(metadata)) {
-            localNode = metadata.requireNode(localNode.id());
+        NodeInfo node = metadata.getNode(localNode.id());
+        if (node != null) {
+            localNode = node;
             maintenance.scheduleCheck();
-        } else if (metadata.isNodeRemoved(localNode.id()) && hasLeftVoluntarily()) {
+        } else {
             LOGGER.info("decommissioned at epoch {}", metadata.getEpoch());
             context.loop().schedule(context.toNanos(DEPARTURE_DELAY_INTERVALS), () -> termination.complete(null));
-        } else {
-            termination.completeExceptionally(NodeStartup.createExclusion(metadata));
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.tutti.cluster;
 
 /** This node may not be, or remain, a member. The message tells the operator what to do. */
-public final class MembershipException extends RuntimeException {
+public class MembershipException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final boolean isResolvedByRestart;
@@ -15,7 +15,7 @@ public final class MembershipException extends RuntimeException {
         this.isResolvedByRestart = isResolvedByRestart;
     }
 
-    /** Returns whether the node only has to start again, which records its shard count and protocol version anew. */
+    /** Returns whether the node only has to start again, which records its shard count and protocol version anew, or hands over its writes. */
     public boolean isResolvedByRestart() {
         return isResolvedByRestart;
     }

@@ -329,7 +329,9 @@ class MembershipTest {
         cluster.runForSeconds(15);
         cluster.get(0).propose(removal);
 
-        assertThat(cluster.waitForFailure(removed.start().startup)).hasMessageContaining("empty the data directory");
+        assertThat(cluster.waitForFailure(removed.start().startup))
+                .isInstanceOf(ExclusionException.class)
+                .hasMessageContaining("removed");
     }
 
     @Test

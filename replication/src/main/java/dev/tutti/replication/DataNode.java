@@ -2,8 +2,10 @@ package dev.tutti.replication;
 
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
+import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
@@ -11,6 +13,8 @@ import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.convergence.ConvergenceResharder;
 import dev.tutti.replication.convergence.recovery.DiskMarkerChecks;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
+import dev.tutti.replication.handover.Handover;
+import dev.tutti.replication.handover.HandoverReceiver;
 import dev.tutti.replication.request.Coordinator;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.NodeSuspicions;
@@ -73,12 +77,14 @@ public final class DataNode {
         snapshots.start(controlLoop);
         DeletionMigrator.start(cluster, controlLoop);
         cluster.setHeldRangeSource(this::listHeldRanges);
+        HandoverReceiver.register(controlRpc, contexts.getFirst(), dataServices.getFirst());
         restores = new RestoreService(
                 cluster, contexts.stream().map(ShardContext::loop).toList(), dataServices, environment.fileSystem());
     }
 
     /**
      * Joins or founds the cluster, then starts the shards. The node serves as a replica when the future completes.
+     * A node that was removed or replaced runs a {@link Handover} instead.
      */
     public static CompletableFuture<DataNode> start(
             NodeEnvironment environment, NodeSettings settings, StartupListener startupListener) {
@@ -100,8 +106,50 @@ public final class DataNode {
                                 .accept(cluster.getMetadata().getIdentity().id());
                         return inspectDisk(environment, settings, cluster)
                                 .thenCompose(disk -> startShards(environment, settings, rpc, cluster, disk));
-                    });
+                    })
+                    .exceptionallyCompose(failure -> Futures.unwrap(failure) instanceof ExclusionException exclusion
+                                    && !exclusion.isResolvedByRestart()
+                            ? runHandover(environment, settings, rpc, exclusion)
+                            : CompletableFuture.failedFuture(failure));
         });
+    }
+
+    private static CompletableFuture<DataNode> runHandover(
+            NodeEnvironment environment, NodeSettings settings, Rpc controlRpc, ExclusionException exclusion) {
+        var controller = new BackgroundController(
+                environment.control().eventLoop().getClock().getMonotonicNanos());
+        return new Handover(environment, settings, controlRpc, exclusion)
+                .run(() -> openStorage(
+                        environment,
+                        settings,
+                        exclusion.getMetadata(),
+                        controller,
+                        createSchedulers(environment, controller)));
+    }
+
+    private static List<PacedScheduler> createSchedulers(NodeEnvironment environment, BackgroundController controller) {
+        return environment.shards().stream()
+                .map(shard -> new PacedScheduler(shard.eventLoop(), controller))
+                .toList();
+    }
+
+    private static CompletableFuture<List<StorageEngine>> openStorage(
+            NodeEnvironment environment,
+            NodeSettings settings,
+            ClusterMetadata metadata,
+            BackgroundController controller,
+            List<PacedScheduler> schedulers) {
+        var storage = new NodeStorage(
+                environment.dataDirectory(),
+                environment.fileSystem(),
+                settings.storageByRangeCount().apply(metadata.getRangeCount()),
+                new NodeStorage.Host(environment.logLoop(), new PacedScheduler(environment.logLoop(), controller)),
+                IntStream.range(0, schedulers.size())
+                        .mapToObj(index -> new NodeStorage.Host(
+                                environment.shards().get(index).eventLoop(), schedulers.get(index)))
+                        .toList());
+
+        return storage.open(new ConvergenceResharder());
     }
 
     private static CompletableFuture<NodeDisk> inspectDisk(
@@ -128,18 +176,7 @@ public final class DataNode {
         EventLoop controlLoop = environment.control().eventLoop();
         var suspicions = new NodeSuspicions();
         var controller = new BackgroundController(controlLoop.getClock().getMonotonicNanos());
-        List<PacedScheduler> schedulers = environment.shards().stream()
-                .map(shard -> new PacedScheduler(shard.eventLoop(), controller))
-                .toList();
-        var storage = new NodeStorage(
-                environment.dataDirectory(),
-                environment.fileSystem(),
-                settings.storageByRangeCount().apply(cluster.getMetadata().getRangeCount()),
-                new NodeStorage.Host(environment.logLoop(), new PacedScheduler(environment.logLoop(), controller)),
-                IntStream.range(0, schedulers.size())
-                        .mapToObj(index -> new NodeStorage.Host(
-                                environment.shards().get(index).eventLoop(), schedulers.get(index)))
-                        .toList());
+        List<PacedScheduler> schedulers = createSchedulers(environment, controller);
         BiFunction<Integer, StorageEngine, CompletableFuture<DataShard>> startShard = (index, engine) -> Futures.callOn(
                         environment.shards().get(index).eventLoop(),
                         () -> DataShard.start(
@@ -149,7 +186,7 @@ public final class DataNode {
                         disk.abortStart(failure);
                     }
                 });
-        return storage.open(new ConvergenceResharder())
+        return openStorage(environment, settings, cluster.getMetadata(), controller, schedulers)
                 .thenCompose(engines -> Futures.collect(IntStream.range(0, engines.size())
                         .mapToObj(index -> startShard.apply(index, engines.get(index)))
                         .toList()))

@@ -120,7 +120,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
 
     /**
      * Runs a node and blocks until it has stopped. It starts again if an epoch that one of its earlier starts proposed
-     * is decided late, since the shards cannot run while the metadata has another count.
+     * is decided late, since the shards cannot run while the metadata has another count. A node that learns of its
+     * removal or replacement also starts again, to hand over its writes.
      *
      * @param startListener gets each server as it starts
      * @throws NodeFailureException if any other failure stopped it

@@ -1,6 +1,7 @@
 package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.ClusterSettings;
+import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.StartupListener;
@@ -164,7 +165,7 @@ public final class NodeStartup {
     static NodeInfo requireDisk(ClusterMetadata metadata, long diskId) {
         NodeInfo node = metadata.getNodeByDiskId(diskId);
         if (node == null || node.state() == NodeState.REMOVING) {
-            throw createExclusion(metadata);
+            throw new ExclusionException(metadata, false);
         }
         return node;
     }
@@ -177,14 +178,6 @@ public final class NodeStartup {
                     + ", and this node offers only " + offered + "; run a release that speaks it, and check"
                     + " cluster.max_protocol_version");
         }
-    }
-
-    /** Returns the failure of a node whose disk is not, or no longer, a member's. */
-    public static MembershipException createExclusion(ClusterMetadata metadata) {
-        return new MembershipException(
-                "this node was removed from cluster " + metadata.getIdentity().name()
-                        + " or replaced, by epoch=" + metadata.getEpoch() + ", and its data could undo deletes; "
-                        + "empty the data directory to join as a new node, and name a member in --seeds");
     }
 
     private static void requireUnchanged(String parameter, Object recorded, Object configured) {

@@ -48,6 +48,8 @@ public final class MetadataLog {
     private final NavigableMap<Long, Decision> decisions = new TreeMap<>();
     private volatile ClusterMetadata published;
     private LongConsumer durabilityListener = _ -> {};
+    private Predicate<ClusterMetadata> isExclusion = _ -> false;
+    private final CompletableFuture<ClusterMetadata> exclusion = new CompletableFuture<>();
     private ClusterMetadata head;
     private byte[] encodedHead;
     private CompletableFuture<Void> headPublication = CompletableFuture.completedFuture(null);
@@ -89,6 +91,17 @@ public final class MetadataLog {
     /** Sets what is told each epoch that has become durable, before any thread can see it. */
     public void setDurabilityListener(LongConsumer listener) {
         durabilityListener = listener;
+    }
+
+    /**
+     * Keeps the epochs that satisfy newIsExclusion from being published, as if they could not be stored. Shards that applied
+     * one would discard their ranges, with the writes that only they have.
+     *
+     * @return the first such epoch, once it is durable
+     */
+    public CompletableFuture<ClusterMetadata> withholdExclusions(Predicate<ClusterMetadata> newIsExclusion) {
+        isExclusion = newIsExclusion;
+        return exclusion;
     }
 
     /** Returns the entry decided for an epoch, or null if it is too old or was skipped by a snapshot. */
@@ -197,7 +210,14 @@ public final class MetadataLog {
     private void setHead(ClusterMetadata metadata, byte[] encoded) {
         head = metadata;
         encodedHead = encoded;
-        headPublication = file.write(encoded).thenRun(() -> publish(metadata));
+        headPublication = file.write(encoded).thenCompose(_ -> {
+            if (isExclusion.test(metadata)) {
+                exclusion.complete(metadata);
+                return new CompletableFuture<Void>();
+            }
+            publish(metadata);
+            return CompletableFuture.completedFuture(null);
+        });
         loop.requireSuccess(headPublication);
     }
 

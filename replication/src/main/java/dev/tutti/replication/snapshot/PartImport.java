@@ -91,7 +91,7 @@ final class PartImport {
                     return loop.getMemory()
                             .callReserved(
                                     MemoryPool.TRANSFER_TARGET,
-                                    scanner.estimateMemoryBytes() + BATCH_COPY_COUNT * RowRestorer.MAX_BATCH_BYTES,
+                                    scanner.estimateMemoryBytes() + BATCH_COPY_COUNT * BulkWriter.MAX_BATCH_BYTES,
                                     () -> timeoutCount.get() == initialTimeoutCount
                                             ? new PartImport(loop, restorer, scanner, timeoutCount).importBatches()
                                             : CompletableFuture.<ImportProgress>failedFuture(createTimeoutError()));
@@ -153,7 +153,7 @@ final class PartImport {
         var batch = new ArrayList<Mutation>();
         boolean isOverdue = loop.getClock().getMonotonicNanos() - startNanos >= SnapshotProtocol.STEP_NANOS;
         long batchBytes = 0;
-        for (int count = 0; !isFinished && !RowRestorer.isBatchFull(count, batchBytes); count++) {
+        for (int count = 0; !isFinished && !BulkWriter.isBatchFull(count, batchBytes); count++) {
             if (!isInPartition) {
                 if (!scanner.nextPartition()) {
                     isFinished = true;

@@ -2,6 +2,7 @@ package dev.tutti.simulator.cluster;
 
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.admission.SeedClient;
@@ -127,6 +128,11 @@ public final class SimulatedNode implements StartupListener {
     /** Returns whether an operator has ever asked the node to leave. The request may have failed. */
     public boolean isLeaving() {
         return isLeaving;
+    }
+
+    /** Like {@link #retire}, but the process runs on. */
+    public void markRetired() {
+        isRetired = true;
     }
 
     public void markLeaving() {
@@ -267,6 +273,8 @@ public final class SimulatedNode implements StartupListener {
         if (failure == null) {
             LOGGER.info("decommissioned");
             retire();
+        } else if (Futures.unwrap(failure) instanceof ExclusionException) {
+            start();
         } else {
             cluster.handleNodeFailure(this, Futures.unwrap(failure));
         }

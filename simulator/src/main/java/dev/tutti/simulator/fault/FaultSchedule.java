@@ -79,6 +79,7 @@ public final class FaultSchedule {
             enableSome(faults::driftClocks, faults::pauseNodeWithClocks);
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
+            enableSome(losses::excludeRunningNode);
             enableSome(() -> losses.loseRowsInTransit(selective), losses::restoreOldDiskBehindPartition);
         }
         if (isRedundant && profile.favoursOldDisks()) {

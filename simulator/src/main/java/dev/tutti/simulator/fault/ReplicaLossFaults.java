@@ -91,6 +91,52 @@ final class ReplicaLossFaults {
         }
     }
 
+    /** Removes or replaces a node that is only cut off, and that clients write through until then. */
+    void excludeRunningNode() {
+        boolean isRemoval = operator.canShrink() && random.nextBoolean();
+        drawTargetNode().ifPresent(node -> {
+            int nodeId = node.getNodeId();
+            long diskId = cluster.getLatestMetadata().requireNode(nodeId).diskId();
+            Consumer<Boolean> handoverEnd = history.beginHandover();
+            node.markLeaving();
+            cluster.addMetadataObserver(metadata -> {
+                NodeInfo member = metadata.getNodeByDiskId(diskId);
+                boolean isExcluded = metadata.isNodeRemoved(nodeId)
+                        || (metadata.getNode(nodeId) != null
+                                && (member == null || member.state() == NodeState.REMOVING));
+                if (isExcluded && !node.isRetired()) {
+                    // Its reads at ONE are outdated from now on, which is why the operator has to stop it.
+                    node.markRetired();
+                }
+            });
+            pollUntil(() -> isolateUntilRetired(node), () -> {
+                timer.runLater(cluster.getSimulation().getNetwork()::heal);
+                supervisor.superviseHandover(node, handoverEnd);
+                awaitRecovery();
+            });
+            if (isRemoval) {
+                proposeRemoval(node, nodeId);
+            } else if (cluster.getLatestMetadata().requireNode(nodeId).state() == NodeState.NORMAL) {
+                addReplacement(node);
+            } else {
+                // The cancellation of its join may remove it first.
+                addReplacement(node).markLeaving();
+            }
+        });
+    }
+
+    /** Returns whether the node is retired. Other faults heal the network, so each poll cuts it off again. */
+    private boolean isolateUntilRetired(SimulatedNode node) {
+        cluster.getSimulation()
+                .getNetwork()
+                .partition(
+                        List.of(node.getAddress()),
+                        cluster.listNodes(other -> !other.equals(node)).stream()
+                                .map(SimulatedNode::getAddress)
+                                .toList());
+        return node.isRetired();
+    }
+
     /** Copies a running node's disk now, and later restarts the node from that copy. */
     void restoreOldDisk() {
         drawTargetNode().ifPresent(node -> {
@@ -417,15 +463,16 @@ final class ReplicaLossFaults {
         });
     }
 
-    /** Starts the node with its old disk once the cluster has dropped it. It must be refused. */
+    /** Starts the node with its old disk once the cluster has dropped it. It must hand over its writes and stop. */
     private void restartOnceExpelled(SimulatedNode node, int nodeId) {
+        Consumer<Boolean> handoverEnd = history.beginHandover();
         pollUntil(
                 () -> {
                     ClusterMetadata metadata = cluster.getLatestMetadata();
                     NodeInfo member = metadata.getNode(nodeId);
                     return member == null || !member.address().equals(node.getAddress());
                 },
-                () -> timer.runLater(node::start));
+                () -> timer.runLater(() -> supervisor.superviseHandover(node, handoverEnd)));
     }
 
     private void pollUntil(BooleanSupplier condition, Runnable action) {

@@ -2,11 +2,16 @@ package dev.tutti.simulator.fault;
 
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -20,6 +25,8 @@ import org.slf4j.LoggerFactory;
 final class Supervisor {
     private static final Logger LOGGER = LoggerFactory.getLogger(Supervisor.class);
     private static final long POLL_INTERVAL_NANOS = 50_000_000;
+    private static final long FORMER_MEMBER_TIMEOUT_NANOS = 40_000_000_000L;
+    private static final int HANDOVER_KILL_COUNT = 2;
     private static final Pattern EXCLUSION_EPOCH = Pattern.compile("or replaced, by epoch=(\\d+)");
     private static final Pattern RECORDED_SHARD_COUNT = Pattern.compile("with shards=(\\d+) .* in another process");
 
@@ -30,6 +37,8 @@ final class Supervisor {
     private final Set<SimulatedNode> nodesWithDiskErrors = new HashSet<>();
     private final Set<SimulatedNode> corruptNodes = new HashSet<>();
     private final Set<SimulatedNode> reshardedNodes = new HashSet<>();
+
+    private final Map<SimulatedNode, Consumer<Boolean>> handoverListeners = new HashMap<>();
 
     Supervisor(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
@@ -75,6 +84,34 @@ final class Supervisor {
         corruptNodes.remove(node);
     }
 
+    /**
+     * Keeps a node that was removed or replaced running until it has handed over its writes, with kills in between.
+     *
+     * @param listener gets whether it has handed over all of them
+     */
+    void superviseHandover(SimulatedNode node, Consumer<Boolean> listener) {
+        handoverListeners.put(node, listener);
+        for (int count = 0; count < HANDOVER_KILL_COUNT; count++) {
+            timer.runLater(node.getMachine()::losePower);
+        }
+        restartFormerMember(node, cluster.getSimulation().getNowNanos());
+    }
+
+    /** A restart also gives the node current seeds, without which it may never hear from a member. */
+    private void restartFormerMember(SimulatedNode node, long startNanos) {
+        if (!handoverListeners.containsKey(node)) {
+            return;
+        }
+        long nowNanos = cluster.getSimulation().getNowNanos();
+        boolean isRestartDue = !node.isRunning() || nowNanos - startNanos > FORMER_MEMBER_TIMEOUT_NANOS;
+        if (isRestartDue) {
+            node.getMachine().killProcess();
+            node.start();
+        }
+        cluster.getSimulation()
+                .schedule(POLL_INTERVAL_NANOS, () -> restartFormerMember(node, isRestartDue ? nowNanos : startNanos));
+    }
+
     private void restartStoppedNodes() {
         // Only a restart with current seeds can tell such a node where the cluster is.
         cluster.listNodes(node -> node.isRunning() && node.hasLostAllContacts())
@@ -95,6 +132,11 @@ final class Supervisor {
     }
 
     private void handleFailure(SimulatedNode node, Throwable failure) {
+        if (failure instanceof HandoverException handover
+                && handover.getResult() != HandoverException.Result.INTERRUPTED) {
+            Optional.ofNullable(handoverListeners.remove(node))
+                    .ifPresent(listener -> listener.accept(handover.getResult() == HandoverException.Result.COMPLETE));
+        }
         boolean isDiskError = hasCause(failure, IOException.class);
         if (!node.isRetired() && reshardedNodes.contains(node) && isStoppedByOtherShardCount(node, failure)) {
             // A leaving node is still a member, and must be restarted to hand over its ranges.

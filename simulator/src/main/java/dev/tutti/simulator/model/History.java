@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** What clients sent and received, and the operator actions and faults that limit what they may expect. */
@@ -41,6 +42,10 @@ public final class History {
     /** Maps the start of each period in which one copy was destroyed and not yet restored to its end. */
     private final NavigableMap<Long, Long> replicaLossPeriods = new TreeMap<>();
 
+    /** By the start of a period in replicaLossPeriods, when the lost node had handed over all of its writes. */
+    private final Map<Long, Long> handoverEndIndexes = new HashMap<>();
+
+    private int pendingHandoverCount;
     private long nextIndex;
     private long quorumErrorCount;
 
@@ -80,6 +85,23 @@ public final class History {
         if (!replicaLossPeriods.containsValue(NEVER)) {
             replicaLossPeriods.put(nextIndex++, NEVER);
         }
+    }
+
+    /**
+     * Records that the node of the latest loss keeps its disk, and will hand over its writes. Call the result at the end of
+     * that, with whether it has handed over all of them.
+     */
+    public Consumer<Boolean> beginHandover() {
+        long lossIndex = replicaLossPeriods.lastKey();
+        pendingHandoverCount++;
+        return isComplete -> {
+            pendingHandoverCount--;
+            handoverEndIndexes.put(lossIndex, isComplete ? nextIndex++ : NEVER);
+        };
+    }
+
+    public boolean hasPendingHandover() {
+        return pendingHandoverCount > 0;
     }
 
     public void recordReplicaRecovery() {
@@ -127,6 +149,13 @@ public final class History {
     public BooleanSupplier watchReplicaLoss() {
         long startIndex = nextIndex;
         return () -> hasReplicaLossBetween(startIndex, nextIndex);
+    }
+
+    /** Returns whether the only replica with a write may have been lost, and had not handed it over before the read. */
+    boolean mayHaveLostWrite(Span write, Span read) {
+        return replicaLossPeriods.headMap(read.endIndex(), true).entrySet().stream()
+                .anyMatch(period -> period.getValue() > write.startIndex()
+                        && handoverEndIndexes.getOrDefault(period.getKey(), NEVER) > read.startIndex());
     }
 
     boolean hasReplicaLossBetween(long startIndex, long endIndex) {

@@ -1,0 +1,33 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.runtime.RpcMethod;
+import java.util.List;
+import java.util.UUID;
+
+/** The messages from the control loop of a former member to that of any member. */
+final class HandoverProtocol {
+    /** What has become of one partition. The names are stored. */
+    enum Outcome {
+        /** It is durable on a majority of its present replicas. */
+        WRITTEN,
+        /** Its table was dropped or truncated. */
+        DROPPED,
+        /** The replicas may have purged a tombstone that deletes one of its atoms. */
+        BACKDATED,
+        /** It exceeds the largest write, and sending it in pieces could expose a part of a write. */
+        TOO_LARGE,
+        /** It may succeed later. */
+        FAILED
+    }
+
+    /** @param epoch the sender's, so that a table which the receiver does not know is a dropped one */
+    record Request(UUID clusterId, long epoch, List<Mutation> partitions) {}
+
+    /** @param failureMessage of one FAILED partition, or empty */
+    record Response(List<Outcome> outcomes, String failureMessage) {}
+
+    static final RpcMethod<Request, Response> WRITE = new RpcMethod<>("handover.write", Request.class, Response.class);
+
+    private HandoverProtocol() {}
+}

@@ -1,0 +1,71 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.RpcException;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.handover.HandoverProtocol.Outcome;
+import dev.tutti.replication.handover.HandoverProtocol.Request;
+import dev.tutti.replication.handover.HandoverProtocol.Response;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.snapshot.BulkWriter;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A member's side of a {@link Handover}. It coordinates each partition as an ordinary write with the original timestamps
+ * and a new HLC time, so the replicas apply every rule for late writes. Confined to one shard's loop.
+ */
+public final class HandoverReceiver {
+    private final ShardContext shard;
+    private final BulkWriter writer;
+
+    private HandoverReceiver(ShardContext shard, DataService data) {
+        this.shard = shard;
+        writer = new BulkWriter(shard.loop(), data, shard.cluster());
+    }
+
+    /** Call it on the control loop. data is confined to the loop of shard. */
+    public static void register(Rpc controlRpc, ShardContext shard, DataService data) {
+        var receiver = new HandoverReceiver(shard, data);
+        controlRpc.register(
+                HandoverProtocol.WRITE,
+                (_, request) -> Futures.callOn(shard.loop(), () -> receiver.writePartitions(request)));
+    }
+
+    private CompletableFuture<Response> writePartitions(Request request) {
+        ClusterMetadata metadata = shard.metadata().refresh();
+        if (!metadata.getIdentity().id().equals(request.clusterId()) || metadata.getEpoch() < request.epoch()) {
+            throw new RpcException("the node has epoch=" + metadata.getEpoch() + " of clusterId="
+                    + metadata.getIdentity().id());
+        }
+        List<CompletableFuture<Outcome>> writes = request.partitions().stream()
+                .map(partition -> writePartition(metadata, partition))
+                .toList();
+        return Futures.collect(writes)
+                .handle((_, failure) -> new Response(
+                        writes.stream()
+                                .map(write -> write.isCompletedExceptionally() ? Outcome.FAILED : write.join())
+                                .toList(),
+                        failure == null
+                                ? ""
+                                : String.valueOf(Futures.unwrap(failure).getMessage())));
+    }
+
+    /** These checks only tell a final refusal from a transient one. The coordinator and the replicas enforce both. */
+    private CompletableFuture<Outcome> writePartition(ClusterMetadata metadata, Mutation partition) {
+        TableMetadata table = metadata.getTable(partition.key().tableId());
+        if (table == null) {
+            return CompletableFuture.completedFuture(Outcome.DROPPED);
+        }
+        long minTimestamp = partition.computeTimes().minTimestamp();
+        if (table.gracePolicy().isBackdated(minTimestamp, shard.convergence().getClosedTimestamp())
+                || minTimestamp <= shard.convergence().getTimestampFloor(table.id())) {
+            return CompletableFuture.completedFuture(Outcome.BACKDATED);
+        }
+        return writer.write(partition).thenApply(_ -> Outcome.WRITTEN);
+    }
+}

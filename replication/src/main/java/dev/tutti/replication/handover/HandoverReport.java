@@ -1,0 +1,61 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.replication.handover.HandoverProtocol.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+
+/**
+ * The result of a {@link Handover}, which is also its stored record.
+ *
+ * @param partitionCounts by outcome and table name
+ * @param damagedRanges those that were left out, because what remains of them may be a part of a write
+ */
+record HandoverReport(Map<Outcome, Map<String, Long>> partitionCounts, SortedSet<Integer> damagedRanges) {
+    static HandoverReport createEmpty() {
+        return new HandoverReport(new TreeMap<>(), new TreeSet<>());
+    }
+
+    void addPartitions(Outcome outcome, String tableName, long count) {
+        partitionCounts.computeIfAbsent(outcome, _ -> new TreeMap<>()).merge(tableName, count, Long::sum);
+    }
+
+    void addReport(HandoverReport other) {
+        other.partitionCounts.forEach(
+                (outcome, counts) -> counts.forEach((tableName, count) -> addPartitions(outcome, tableName, count)));
+        damagedRanges.addAll(other.damagedRanges);
+    }
+
+    long countPartitions(Outcome outcome) {
+        return partitionCounts.getOrDefault(outcome, Map.of()).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+    }
+
+    /** Returns what only the data directory may still hold, each with its reason. */
+    List<String> listRetainedData() {
+        var retained = new ArrayList<String>();
+        if (countPartitions(Outcome.BACKDATED) > 0) {
+            retained.add(describePartitions(Outcome.BACKDATED) + ", which have a write from before the table's grace"
+                    + " period that could undo a purged delete");
+        }
+        if (countPartitions(Outcome.TOO_LARGE) > 0) {
+            retained.add(describePartitions(Outcome.TOO_LARGE) + ", whose unrepaired writes exceed "
+                    + (UnrepairedScan.MAX_PARTITION_BYTES >> 20) + " MiB");
+        }
+        if (!damagedRanges.isEmpty()) {
+            retained.add(damagedRanges.size() + " ranges that are damaged or were being rebuilt");
+        }
+        return retained;
+    }
+
+    private String describePartitions(Outcome outcome) {
+        return partitionCounts.getOrDefault(outcome, Map.of()).entrySet().stream()
+                .map(entry -> entry.getValue() + " partitions of " + entry.getKey())
+                .collect(Collectors.joining(" and "));
+    }
+}

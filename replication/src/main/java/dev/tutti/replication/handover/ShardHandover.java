@@ -1,0 +1,128 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.Futures;
+import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.replication.convergence.state.StoredWatermarks;
+import dev.tutti.replication.handover.HandoverProtocol.Outcome;
+import dev.tutti.storage.DamageReport;
+import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageException;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Hands over one shard, in passes. Each pass repeats the ranges in which a partition has failed. Confined to the control
+ * loop, which waits while {@link #openScan} runs on the shard's loop.
+ */
+final class ShardHandover {
+    private final EventLoop controlLoop;
+    private final EventLoop shardLoop;
+    private final StorageEngine storage;
+    private final ClusterMetadata metadata;
+    private final HandoverClient client;
+    private final BitSet pendingRanges;
+    private final HandoverReport report = HandoverReport.createEmpty();
+
+    /** Of the running pass. */
+    private final Map<Integer, HandoverReport> reportsByRange = new HashMap<>();
+
+    private long progressNanos;
+
+    ShardHandover(
+            EventLoop controlLoop,
+            EventLoop shardLoop,
+            StorageEngine storage,
+            BitSet ranges,
+            ClusterMetadata metadata,
+            HandoverClient client) {
+        this.controlLoop = controlLoop;
+        this.shardLoop = shardLoop;
+        this.storage = storage;
+        this.metadata = metadata;
+        this.client = client;
+        pendingRanges = ranges;
+        progressNanos = client.getNowNanos();
+    }
+
+    /** Fails if the passes stop making progress. */
+    CompletableFuture<HandoverReport> run() {
+        return Futures.repeatWhile(controlLoop, this::runPass).thenApply(_ -> report);
+    }
+
+    private CompletableFuture<Boolean> runPass() {
+        reportsByRange.clear();
+        return CompletableFuture.supplyAsync(this::openScan, shardLoop)
+                .thenComposeAsync(
+                        scan -> Futures.repeatWhile(controlLoop, () -> sendBatch(scan))
+                                .whenComplete((_, _) -> scan.close()),
+                        controlLoop)
+                .thenRun(this::completeRanges)
+                .exceptionallyCompose(this::recoverFromReadFailure)
+                .thenCompose(_ -> pendingRanges.isEmpty()
+                        ? CompletableFuture.completedFuture(false)
+                        : client.delayRetry(progressNanos));
+    }
+
+    private UnrepairedScan openScan() {
+        Map<Integer, StoredWatermarks> states = StoredWatermarks.load(storage, metadata.getRangeCount());
+        states.values().forEach(state -> state.rebuildingRanges().stream().forEach(report.damagedRanges()::add));
+        DamageReport damage = storage.getDamage();
+        if (damage != null) {
+            damage.getRanges().stream().filter(pendingRanges::get).forEach(report.damagedRanges()::add);
+            pendingRanges.andNot(damage.getRanges());
+        }
+        return new UnrepairedScan(storage, metadata, states, pendingRanges);
+    }
+
+    /** Returns whether another batch follows. */
+    private CompletableFuture<Boolean> sendBatch(UnrepairedScan scan) {
+        return controlLoop.submitBlocking(WorkClass.READ, scan::readBatch).thenCompose(batch -> {
+            batch.droppedKeys().forEach(key -> recordOutcome(key, Outcome.DROPPED));
+            batch.oversizeKeys().forEach(key -> recordOutcome(key, Outcome.TOO_LARGE));
+            return client.sendPartitions(batch.partitions(), this::recordOutcome)
+                    .thenApply(_ -> !batch.isLast());
+        });
+    }
+
+    private void recordOutcome(PartitionKey key, Outcome outcome) {
+        TableMetadata table = metadata.getTable(key.tableId());
+        KeyspaceMetadata keyspace = table == null ? null : metadata.getKeyspace(table.keyspaceId());
+        reportsByRange
+                .computeIfAbsent(
+                        Tokens.getRange(key.token(), metadata.getRangeCount()), _ -> HandoverReport.createEmpty())
+                .addPartitions(
+                        outcome, table == null || keyspace == null ? "" : keyspace.name() + "." + table.name(), 1);
+    }
+
+    private void completeRanges() {
+        int previousCount = pendingRanges.cardinality();
+        pendingRanges.clear();
+        reportsByRange.forEach((range, rangeReport) -> {
+            if (rangeReport.countPartitions(Outcome.FAILED) > 0) {
+                pendingRanges.set(range);
+            } else {
+                report.addReport(rangeReport);
+            }
+        });
+        if (pendingRanges.cardinality() < previousCount) {
+            progressNanos = client.getNowNanos();
+        }
+    }
+
+    /** If the cause is damage, storage reports it, and the next pass leaves its ranges out. */
+    private CompletableFuture<Void> recoverFromReadFailure(Throwable failure) {
+        if (!(Futures.unwrap(failure) instanceof StorageException cause)) {
+            return CompletableFuture.failedFuture(failure);
+        }
+        client.recordFailure(String.valueOf(cause.getMessage()));
+        return CompletableFuture.completedFuture(null);
+    }
+}

@@ -1,0 +1,142 @@
+package dev.tutti.replication.handover;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.convergence.state.StoredWatermarks;
+import dev.tutti.replication.snapshot.BulkWriter;
+import dev.tutti.storage.PartitionScanner;
+import dev.tutti.storage.ScanRequest;
+import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads the atoms of a shard that no other replica is known to have: those above the range watermark, and all those of a
+ * keyspace with one replica. A partition becomes one mutation, because an atom of one write may have superseded an atom of
+ * another. Create it on the shard's loop; advance it off the loop, from one thread at a time.
+ */
+final class UnrepairedScan implements AutoCloseable {
+    /** The size of the rows of the largest CQL request. */
+    static final int MAX_PARTITION_BYTES = 32 << 20;
+
+    /**
+     * @param droppedKeys the partitions of dropped or truncated tables
+     * @param oversizeKeys the partitions above {@link #MAX_PARTITION_BYTES}
+     */
+    record Batch(
+            List<Mutation> partitions,
+            List<PartitionKey> droppedKeys,
+            List<PartitionKey> oversizeKeys,
+            boolean isLast) {}
+
+    private final ClusterMetadata metadata;
+    private final Map<Integer, long[]> boundsByKeyspaceId = new HashMap<>();
+
+    /** The lowest watermark, which stands in for that of a dropped table, whose keyspace is unknown. */
+    private final long droppedTableBound;
+
+    private final PartitionScanner scanner;
+    private final RowListWriter rows = new RowListWriter();
+    private final AtomCursor atom = new AtomCursor();
+
+    UnrepairedScan(
+            StorageEngine storage, ClusterMetadata metadata, Map<Integer, StoredWatermarks> states, BitSet ranges) {
+        this.metadata = metadata;
+        droppedTableBound = findMinimum(
+                states.values().stream().map(StoredWatermarks::watermarks).toList());
+        states.forEach((keyspaceId, state) -> {
+            KeyspaceMetadata keyspace = metadata.getKeyspace(keyspaceId);
+            // The watermark of an only replica shows nothing about other nodes.
+            boolean hasOneReplica = keyspace != null && keyspace.replication().factor() == 1;
+            boundsByKeyspaceId.put(
+                    keyspaceId,
+                    Arrays.stream(state.watermarks())
+                            .map(watermark -> hasOneReplica && watermark != StoredWatermarks.NO_WHOLE_REPLICA
+                                    ? ScanRequest.ALL_HLC_TIMES
+                                    : watermark)
+                            .toArray());
+        });
+        long minBound = findMinimum(List.copyOf(boundsByKeyspaceId.values()));
+        scanner = storage.openScanner(new ScanRequest(null, ranges, minBound, null));
+    }
+
+    Batch readBatch() throws StorageException {
+        var partitions = new ArrayList<Mutation>();
+        var droppedKeys = new ArrayList<PartitionKey>();
+        var oversizeKeys = new ArrayList<PartitionKey>();
+        long batchBytes = 0;
+        for (int count = 0; !BulkWriter.isBatchFull(count, batchBytes); count++) {
+            if (!scanner.nextPartition()) {
+                return new Batch(partitions, droppedKeys, oversizeKeys, true);
+            }
+            PartitionKey key = scanner.getPartitionKey();
+            TableMetadata table = metadata.getTable(key.tableId());
+            ByteWriter output = readRows(table == null ? droppedTableBound : findBound(table, key));
+            if (output.length() == 0) {
+                continue;
+            }
+            if (table == null) {
+                droppedKeys.add(key);
+            } else if (output.length() > MAX_PARTITION_BYTES) {
+                oversizeKeys.add(key);
+            } else {
+                partitions.add(new Mutation(key, output.toByteArray()));
+                batchBytes += output.length() + key.bytes().length;
+            }
+        }
+        return new Batch(partitions, droppedKeys, oversizeKeys, false);
+    }
+
+    @Override
+    public void close() {
+        scanner.close();
+    }
+
+    private long findBound(TableMetadata table, PartitionKey key) {
+        long[] bounds = boundsByKeyspaceId.get(table.keyspaceId());
+        return bounds == null
+                ? StoredWatermarks.NO_WHOLE_REPLICA
+                : bounds[Tokens.getRange(key.token(), metadata.getRangeCount())];
+    }
+
+    /** Joins the fragments of each row, and stops once the partition's atoms above bound exceed the limit. */
+    private ByteWriter readRows(long bound) throws StorageException {
+        ByteWriter output = rows.output().clear();
+        boolean hasRow = scanner.nextRow();
+        while (hasRow && output.length() <= MAX_PARTITION_BYTES) {
+            byte[] rowKey = scanner.getRow().copyKey();
+            rows.beginRow(rowKey);
+            do {
+                copyAtoms(scanner.getRow(), bound);
+                hasRow = scanner.nextRow();
+            } while (hasRow && scanner.getRow().compareKey(rowKey) == 0 && output.length() <= MAX_PARTITION_BYTES);
+            rows.endRow();
+        }
+        return output;
+    }
+
+    private void copyAtoms(RowCursor row, long bound) {
+        for (atom.reset(row); atom.next(); ) {
+            if (atom.hlcTime() > bound) {
+                BulkWriter.writeAtom(atom, atom.columnId(), rows);
+            }
+        }
+    }
+
+    private static long findMinimum(List<long[]> bounds) {
+        return bounds.stream().flatMapToLong(Arrays::stream).min().orElse(StoredWatermarks.NO_WHOLE_REPLICA);
+    }
+}

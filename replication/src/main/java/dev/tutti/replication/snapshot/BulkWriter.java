@@ -1,0 +1,119 @@
+package dev.tutti.replication.snapshot;
+
+import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.ReplicaSet;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Writes stored atoms again, to a majority of their replicas, with their original timestamps and expiry times. Confined
+ * to the loop of the {@link DataService}.
+ */
+public final class BulkWriter {
+    static final int MAX_BATCH_BYTES = 512 << 10;
+    private static final int MAX_BATCH_MUTATION_COUNT = 512;
+
+    /** A bulk load outruns flushes now and then, and its writes can be repeated. */
+    private static final int MAX_WRITE_ATTEMPT_COUNT = 6;
+
+    private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private final EventLoop loop;
+    private final DataService data;
+    private final ClusterService cluster;
+
+    public BulkWriter(EventLoop loop, DataService data, ClusterService cluster) {
+        this.loop = loop;
+        this.data = data;
+        this.cluster = cluster;
+    }
+
+    public static boolean isBatchFull(int mutationCount, long byteCount) {
+        return mutationCount >= MAX_BATCH_MUTATION_COUNT || byteCount >= MAX_BATCH_BYTES;
+    }
+
+    /** Returns the longest time that {@link #write} takes. */
+    public static long computeTimeoutNanos(long requestTimeoutNanos) {
+        return MAX_WRITE_ATTEMPT_COUNT * requestTimeoutNanos + (FIRST_RETRY_DELAY_NANOS << MAX_WRITE_ATTEMPT_COUNT);
+    }
+
+    /** Appends the current atom as one of columnId, without its HLC time. Callable from any thread. */
+    public static void writeAtom(AtomCursor atom, int columnId, RowListWriter target) {
+        byte[] path = atom.hasPath()
+                ? Arrays.copyOfRange(atom.array(), atom.pathOffset(), atom.pathOffset() + atom.pathLength())
+                : null;
+        if (atom.isTombstone()) {
+            target.writeTombstone(columnId, path, atom.timestamp());
+        } else {
+            target.writeCell(
+                    columnId,
+                    path,
+                    atom.timestamp(),
+                    atom.expirySeconds(),
+                    atom.array(),
+                    atom.valueOffset(),
+                    atom.valueLength());
+        }
+    }
+
+    public CompletableFuture<WriteAcknowledgement> write(Mutation mutation) {
+        return write(mutation, 0);
+    }
+
+    private CompletableFuture<WriteAcknowledgement> write(Mutation mutation, int failureCount) {
+        CompletableFuture<WriteAcknowledgement> attempt = RequestFuture.startRequest(callback -> {
+            RequestTime time = cluster.getTimeService().readRequestTime();
+            if (time == null) {
+                callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+            } else {
+                data.write(mutation, time, ClockDependency.NONE, chooseConsistency(mutation.key()), callback);
+            }
+        });
+        // A replica may still hold the rows of the failed attempt, which the next one would assign another HLC time.
+        return failureCount + 1 == MAX_WRITE_ATTEMPT_COUNT
+                ? attempt
+                : attempt.exceptionallyCompose(_ -> loop.delay(FIRST_RETRY_DELAY_NANOS << failureCount)
+                        .thenCompose(_ -> write(
+                                new Mutation(mutation.key(), mutation.rows().clone()), failureCount + 1)));
+    }
+
+    /** A cluster with fewer nodes than a quorum of the replication factor has no QUORUM, but has a majority of its replicas. */
+    private ConsistencyLevel chooseConsistency(PartitionKey key) {
+        ClusterMetadata latest = cluster.getMetadata();
+        TableMetadata table = latest.getTable(key.tableId());
+        KeyspaceMetadata keyspace = table == null ? null : latest.getKeyspace(table.keyspaceId());
+        if (keyspace == null) {
+            return ConsistencyLevel.QUORUM;
+        }
+        ReplicaSet replicas = keyspace.replicaSets().get(Tokens.getRange(key.token(), latest.getRangeCount()));
+        int replicaCount = replicas.current().length;
+        if (replicas.isMoving()
+                || replicaCount
+                        >= ConsistencyLevel.QUORUM.getRequiredCount(
+                                keyspace.replication().factor())) {
+            return ConsistencyLevel.QUORUM;
+        }
+        return switch (ConsistencyLevel.QUORUM.getRequiredCount(replicaCount)) {
+            case 1 -> ConsistencyLevel.ONE;
+            case 2 -> ConsistencyLevel.TWO;
+            case 3 -> ConsistencyLevel.THREE;
+            default -> ConsistencyLevel.QUORUM;
+        };
+    }
+}

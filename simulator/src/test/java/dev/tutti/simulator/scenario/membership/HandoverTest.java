@@ -1,0 +1,256 @@
+package dev.tutti.simulator.scenario.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.replication.DataNode;
+import dev.tutti.replication.handover.HandoverException;
+import dev.tutti.replication.handover.HandoverException.Result;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.ClusterLayout;
+import dev.tutti.simulator.cluster.SimulatedCluster;
+import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Operation.Outcome;
+import dev.tutti.simulator.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of the writes of a node that is removed or replaced while it is only cut off. */
+class HandoverTest {
+    private static final int LONG_GRACE_SECONDS = 3_600;
+    private static final Duration DETECTION_TIME = Duration.ofSeconds(6);
+
+    private final List<HandoverException> exits = new ArrayList<>();
+    private Scenario scenario;
+    private SimulatedNode node;
+    private PartitionKey key;
+    private int nodeId;
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void handsOverWritesAndDeletesFromBeforeAndAfterItsExclusion(boolean isReplaced) {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        scenario.writeToAll(key, scenario.createValue(0, 1), scenario.createValue(1, 2));
+        cutOffNode();
+        writeThroughNode(scenario.createDelete(0), scenario.createValue(2, 3));
+        excludeNode(isReplaced);
+        writeThroughNode(scenario.createValue(3, 4));
+
+        HandoverException exit = healAndAwaitExit();
+
+        assertThat(exit.getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(exit).hasMessageContainingAll("removed", "in 1 partitions");
+        assertThat(scenario.readAtAll(key)).containsExactly(2, 3, 4);
+    }
+
+    @Test
+    void handsOverOnlyUnrepairedWritesAndLetsLaterOnesWin() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        IntStream.range(1, 20)
+                .forEach(index -> scenario.writeToAll(scenario.createKey(index), scenario.createValue(0, 100 + index)));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1), scenario.createValue(1, 2));
+        excludeNode(false);
+        scenario.writeToAll(key, scenario.createDelete(0), scenario.createValue(1, 3));
+
+        assertThat(healAndAwaitExit()).hasMessageContaining("in 1 partitions");
+        assertThat(scenario.readAtAll(key)).containsExactly(3);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3, 10, 30, 100})
+    void resumesAfterPowerLoss(int delayMillis) {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runUntil(() -> !node.isServing());
+        scenario.simulation.runFor(Duration.ofMillis(delayMillis));
+
+        node.getMachine().losePower();
+        exits.clear();
+        node.start();
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void keepsDataUntilMemberIsReachable() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runUntil(() -> !node.isServing());
+        scenario.isolateNode(node);
+
+        HandoverException exit = awaitExit();
+
+        assertThat(exit.getResult()).isEqualTo(Result.INTERRUPTED);
+        assertThat(exit).hasMessageContainingAll("NOT handed", "Keep the data directory");
+        node.start();
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void repeatsItsReportOnceTheWritesAreOlderThanTheGracePeriod() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        HandoverException first = healAndAwaitExit();
+        scenario.simulation.runFor(Duration.ofSeconds(60));
+
+        node.start();
+
+        assertThat(first.getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(awaitExit()).hasMessage(first.getMessage());
+    }
+
+    /** The partition's recent write stays behind too, since the older one may have superseded a part of it. */
+    @Test
+    void restoresNoRowWhoseDeleteIsPurged() {
+        formCluster(Layouts.createFixedLayout(4, 3, (int) Scenario.GRACE.toSeconds()));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        scenario.writeToAll(key, scenario.createDelete(0));
+        scenario.purge();
+        writeThroughNode(scenario.createValue(1, 2));
+
+        HandoverException exit = healAndAwaitExit();
+
+        assertThat(exit.getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(exit).hasMessageContainingAll("could NOT hand over 1 partitions of music.likes", "grace period");
+        assertThat(scenario.readAtAll(key)).isEmpty();
+    }
+
+    @Test
+    void writesNothingToTruncatedTable() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        excludeNode(false);
+        scenario.cluster.apply(
+                new SchemaChange.TruncateTable(SimulatedCluster.KEYSPACE, SimulatedCluster.TABLES.getFirst()));
+
+        assertThat(healAndAwaitExit()).hasMessageContaining("in 0 partitions, and left out 1 of dropped or truncated");
+        assertThat(scenario.readAtAll(scenario.createKey(0))).isEmpty();
+    }
+
+    @Test
+    void leavesOutDamagedRanges() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(0, 1));
+        scenario.flush(node);
+        writeThroughNode(scenario.createValue(1, 2));
+        excludeNode(false);
+        var disk = node.getMachine().getDisk();
+        disk.listFiles().stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .forEach(file -> disk.flipBit(file, 0));
+
+        HandoverException exit = healAndAwaitExit();
+
+        assertThat(exit.getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(exit).hasMessageContaining("ranges that are damaged");
+        assertThat(scenario.readAtAll(key)).isEmpty();
+    }
+
+    /** It learns only of an epoch without it, as after the end of its decommission. */
+    @Test
+    void handsOverAfterRemovalDuringItsDecommission() {
+        formCluster(Layouts.createFixedLayout(4, 3, LONG_GRACE_SECONDS));
+        scenario.pauseRepair();
+        scenario.cluster.apply(new RingChange.Decommission(nodeId));
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+        // Every range of a leaving node moves, so it acknowledges no write alone.
+        scenario.isolateNode(node);
+        assertThat(scenario.write(node, ConsistencyLevel.ONE, key, scenario.createValue(0, 1)))
+                .isEqualTo(Outcome.UNKNOWN);
+        excludeNode(false);
+        // The members then retain no entry of its removal.
+        IntStream.range(0, 70).forEach(_ -> scenario.cluster.apply(new RingChange.RefreshAcceptors()));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    @Test
+    void handsOverAllRowsOfKeyspaceWithOneReplica() {
+        formCluster(Layouts.createFixedLayout(4, 1, LONG_GRACE_SECONDS).withAcceptedDataLoss());
+        writeThroughNode(scenario.createValue(0, 1));
+        cutOffNode();
+        node.markRetired();
+        SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
+        replacement.setReplacedAddress(node.getAddress());
+        scenario.isolateNode(node);
+        replacement.start();
+        scenario.simulation.runUntil(replacement::isServing);
+        scenario.simulation.await(replacement.call(DataNode::overrideReadReadiness));
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    private void formCluster(ClusterLayout layout) {
+        scenario = new Scenario(1, layout);
+        key = scenario.createKey(0);
+        int range = Tokens.getRange(
+                key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
+        node = scenario.cluster
+                .listNodes(replica ->
+                        scenario.cluster.getKeyspace().replicaSets().get(range).isCurrent(replica.getNodeId()))
+                .getLast();
+        nodeId = node.getNodeId();
+        scenario.cluster.setFailureHandler((_, failure) -> exits.add((HandoverException) failure));
+    }
+
+    private void cutOffNode() {
+        scenario.converge();
+        scenario.isolateNode(node);
+    }
+
+    private void writeThroughNode(Atom... atoms) {
+        assertThat(scenario.write(node, ConsistencyLevel.ONE, key, atoms)).isEqualTo(Outcome.ACKNOWLEDGED);
+    }
+
+    private void excludeNode(boolean isReplaced) {
+        scenario.cluster.getHistory().recordReplicaLoss();
+        node.markRetired();
+        scenario.simulation.runFor(DETECTION_TIME);
+        if (isReplaced) {
+            SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
+            replacement.setReplacedAddress(node.getAddress());
+            scenario.isolateNode(node);
+            replacement.start();
+        } else {
+            scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
+        }
+        scenario.converge();
+    }
+
+    private HandoverException healAndAwaitExit() {
+        scenario.simulation.getNetwork().heal();
+        return awaitExit();
+    }
+
+    private HandoverException awaitExit() {
+        scenario.simulation.runUntil(() -> !exits.isEmpty());
+        return exits.removeFirst();
+    }
+}
