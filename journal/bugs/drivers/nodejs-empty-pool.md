@@ -8,7 +8,7 @@ restart it used one node of three, and the next restart failed requests. Any oth
 **Cause.** The driver closes the pool of a host that it is shown [in another data center](../../design/draining.md), and reconnects only if `DOWN` arrives while it ignores that host. Closing the pool moves the
 control connection, which first reads the true data center. The node, now without clients, exited just then. An `UP` before the true data center is read, and a drain of all nodes, leave the same state.
 
-**Fix.** `NodeJsHostTracker` orders the steps by the driver's reads of the node tables: the other data center, `DOWN`, the true data center, the latest status. A pooled connection that becomes the control
+**Fix.** `NodeJsSubscriber` orders the steps by the driver's reads of the node tables: the other data center, `DOWN`, the true data center, the latest status. A pooled connection that becomes the control
 connection goes through them for every peer that has not served since it drained. Three rolling restarts then failed no request, and the session used all nodes after them, as after three kinds of stop of all nodes.
 
 **What remains.** The steps take up to 5 s, and are lost if the control node is killed before `DOWN` and the drained node serves again before the driver has another. That was not observed.
