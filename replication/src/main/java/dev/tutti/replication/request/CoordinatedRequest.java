@@ -75,6 +75,10 @@ abstract class CoordinatedRequest<T> {
         return false;
     }
 
+    int getMaxAttemptCount() {
+        return MAX_ATTEMPT_COUNT;
+    }
+
     /** Records the incarnation with which a replica's response ends, if the request has asked for it. */
     void recordIncarnation(int slot, long incarnation) {}
 
@@ -93,7 +97,7 @@ abstract class CoordinatedRequest<T> {
     /** Starts a further attempt, or ends the request with lastFailure or, if nothing was sent, with a new refusal. */
     final void retry(RequestFailure lastFailure) {
         long nowNanos = coordinator.shard.getMonotonicNanos();
-        boolean mayRetry = attemptCount < MAX_ATTEMPT_COUNT && nowNanos - startNanos < coordinator.timeoutNanos;
+        boolean mayRetry = attemptCount < getMaxAttemptCount() && nowNanos - startNanos < coordinator.timeoutNanos;
         RequestFailure refusal = mayRetry && !isFinished() ? tryAttempt(nowNanos) : lastFailure;
         if (refusal != null) {
             fail(lastFailure.isOutcomeUnknown() ? lastFailure : refusal);

@@ -90,8 +90,7 @@ final class FetchAttempt extends ReadAttempt {
             return;
         }
         if (!haveSameOmittedHash) {
-            ReadCommand unhashed = command.withVisibility(command.hiddenColumnIds(), command.repairedHlcTime());
-            new FetchAttempt(read, route, unhashed, aliveMask, nowNanos).start();
+            read.startOver(route, ReadRequest.RestartReason.DIFFERENT_OMITTED_HASHES);
             return;
         }
 

@@ -105,9 +105,7 @@ abstract class ReadAttempt extends Attempt {
         if (merge.isDecided()) {
             read.succeed(merge.result(), nowNanos);
         } else {
-            String message = read.describeShortfall("replicas keep differing on whether a large row exists");
-            read.undecidedCount++;
-            read.retry(new RequestFailure.Failed(policy.getLimitingGroup(0).requiredCount(), 0, 0, message));
+            read.startOver(route, ReadRequest.RestartReason.UNDECIDED_MERGE);
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.tutti.replication.request;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
@@ -15,6 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A read of one partition, or a range scan of ranges that share a route. */
 final class ReadRequest extends CoordinatedRequest<ReadResult> {
+    /** Why the answers of an attempt are unusable, although those of another attempt may be usable. */
+    enum RestartReason {
+        /** The replicas have omitted different dead atoms. Later attempts ask for those atoms. */
+        DIFFERENT_OMITTED_HASHES("replicas differ in their tombstones"),
+        /** See {@link PartialRows}. */
+        UNDECIDED_MERGE("replicas keep differing on whether a large row exists");
+
+        private final String description;
+
+        RestartReason(String description) {
+            this.description = description;
+        }
+    }
+
     private static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
             "no peer has confirmed this node's clock during the read, which a value with a TTL needs");
 
@@ -30,9 +42,6 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
      */
     private static final int MAX_UNDECIDED_COUNT = 2;
 
-    /** The attempts whose merge was not decided; see {@link PartialRows}. */
-    int undecidedCount;
-
     /** After one such retry, a refusal for size turns to the other replicas, whose heaps may be larger. */
     boolean hasRetriedForWatermark;
 
@@ -45,8 +54,8 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     /** Whether an earlier read has chosen the replicas of binding. */
     private final boolean isBound;
 
-    /** The table by which the last attempt of a bound read started. */
-    private @Nullable TableMetadata boundTable;
+    private int undecidedCount;
+    private boolean mayHashAtoms = true;
 
     ReadRequest(
             Coordinator coordinator,
@@ -70,7 +79,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
             return UNTRUSTED_CLOCK;
         }
         if (rangeScan != null && !coordinator.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {
-            return new RequestFailure.Failed(0, 0, 0, describeShortfall("the listed ranges no longer share replicas"));
+            return createFailure(route, "the listed ranges no longer share replicas");
         }
         // The watermark predates every answer, so each replica that answers has applied the tombstones it lets others
         // omit. A replica that is still bootstrapping may not have.
@@ -82,7 +91,6 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
                         repairedHlcTime,
                         chooseHashedHlcTime(route, aliveMask, repairedHlcTime));
         if (binding != null && isBound) {
-            boundTable = table;
             RequestFailure violation = checkBinding(binding, route, aliveMask);
             if (violation != null) {
                 return violation;
@@ -91,8 +99,31 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         } else if (binding != null) {
             binding.begin(table, route, getWatermark(route), visible);
         }
+        if (!mayHashAtoms) {
+            visible = visible.withVisibility(visible.hiddenColumnIds(), visible.repairedHlcTime());
+        }
         new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
         return null;
+    }
+
+    /** Starts another attempt, or fails the read if it has no time or attempt left. */
+    void startOver(Route route, RestartReason reason) {
+        switch (reason) {
+            case DIFFERENT_OMITTED_HASHES -> mayHashAtoms = false;
+            case UNDECIDED_MERGE -> undecidedCount++;
+        }
+        retry(createFailure(route, reason.description));
+    }
+
+    /** Hashes only save work, so an attempt that they end does not count. */
+    @Override
+    int getMaxAttemptCount() {
+        return super.getMaxAttemptCount() + (mayHashAtoms ? 0 : 1);
+    }
+
+    private RequestFailure createFailure(Route route, String cause) {
+        int requiredCount = route.getPolicy(consistency).getLimitingGroup(0).requiredCount();
+        return new RequestFailure.Failed(requiredCount, 0, 0, describeShortfall(cause));
     }
 
     /** Returns the replicas whose answers the read must not use. */
@@ -132,15 +163,10 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     }
 
     private @Nullable RequestFailure checkBinding(ReplicaBinding activeBinding, Route route, int availableMask) {
-        String cause =
-                activeBinding.findViolation(requireNonNull(boundTable), route, availableMask, getWatermark(route));
-        return cause == null
-                ? null
-                : new RequestFailure.Failed(
-                        route.getPolicy(consistency).getLimitingGroup(0).requiredCount(),
-                        0,
-                        0,
-                        describeShortfall(cause + " between two reads of a large partition"));
+        TableMetadata table =
+                coordinator.shard.metadata().get().getTable(command.key().tableId());
+        String cause = activeBinding.findViolation(table, route, availableMask, getWatermark(route));
+        return cause == null ? null : createFailure(route, cause + " between two reads of a large partition");
     }
 
     /**

@@ -50,9 +50,9 @@ public final class ReplicaBinding {
         return command.withVisibility(command.hiddenColumnIds(), repairedHlcTime, hashedHlcTime);
     }
 
-    /** Returns the slots that must not answer. */
+    /** Returns the slots that must not answer a read after the first. */
     int getExcludedMask(Route route) {
-        return hasReplicas() ? route.allMask & ~replicaMask : 0;
+        return route.allMask & ~replicaMask;
     }
 
     /** Records what a replica reports with its answer. A node that runs an earlier release reports nothing. */
@@ -71,8 +71,8 @@ public final class ReplicaBinding {
      * @param watermark the highest that they have reported
      */
     @Nullable
-    String findViolation(TableMetadata table, Route route, int availableMask, long watermark) {
-        if (route.fence.version() != replicaSetVersion || table.modificationEpoch() != tableEpoch) {
+    String findViolation(@Nullable TableMetadata table, Route route, int availableMask, long watermark) {
+        if (table == null || table.modificationEpoch() != tableEpoch || route.fence.version() != replicaSetVersion) {
             return "the table or its replicas changed";
         }
         if ((replicaMask & ~availableMask) != 0 || hasIncarnationChanged) {
