@@ -1,9 +1,13 @@
 package dev.tutti.simulator;
 
 import dev.tutti.cluster.change.SchemaChange;
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.Shards;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.ReplicaInspector;
 import dev.tutti.simulator.cluster.SimulatedCluster;
@@ -57,6 +61,7 @@ final class RecoveryCheck {
         long maxHlcTimeMicros =
                 cluster.getTrueWallMicros() + MAX_HLC_TIME_ERROR_FACTOR * maxClockOffset.toNanos() / 1_000;
         cluster.waitUntilNone(() -> cluster.findUnsettledState(maxHlcTimeMicros)
+                .or(this::findReplicaWithoutVote)
                 .or(() -> inspectReplicas(inspector -> {
                     inspector.requireIdenticalReplicas();
                     return Optional.empty();
@@ -121,6 +126,25 @@ final class RecoveryCheck {
     void restartAllNodes() {
         LOGGER.info("restarting all nodes");
         cluster.getNodes().forEach(node -> node.getMachine().losePower());
+    }
+
+    private Optional<String> findReplicaWithoutVote() {
+        ClusterMetadata metadata = cluster.getLatestMetadata();
+        for (SimulatedNode node : cluster.getNodes()) {
+            for (int range = 0; range < metadata.getRangeCount(); range++) {
+                ShardContext shard = node.getDataNode().getShard(Shards.getShard(range, node.getShardCount()));
+                for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
+                    if (keyspace.replicaSets()
+                                    .get(range)
+                                    .isMember(shard.cluster().getLocalNodeId())
+                            && !shard.eligibility().canVote(keyspace.id(), range)) {
+                        return Optional.of(
+                                "a replica cannot vote: range=" + range + " of " + keyspace.name() + " at " + node);
+                    }
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     private Optional<String> inspectReplicas(Function<ReplicaInspector, Optional<String>> inspection) {

@@ -12,7 +12,6 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.Replication;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
-import dev.tutti.core.data.Shards;
 import dev.tutti.replication.NodeSettings;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.simulator.model.History;
@@ -29,7 +28,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -247,19 +245,7 @@ public final class SimulatedCluster {
                 return Optional.of("convergence lags at " + node + "#" + shard + ": " + status);
             }
         }
-        return node.getMetadata().getKeyspaces().stream()
-                .filter(keyspace -> !canVoteInAllRanges(node, keyspace))
-                .findFirst()
-                .map(keyspace -> "a replica cannot vote at " + node + ": keyspace " + keyspace.name());
-    }
-
-    private static boolean canVoteInAllRanges(SimulatedNode node, KeyspaceMetadata keyspace) {
-        return IntStream.range(0, node.getMetadata().getRangeCount())
-                .filter(range -> keyspace.replicaSets().get(range).isMember(node.getNodeId()))
-                .allMatch(range -> node.getDataNode()
-                        .getShard(Shards.getShard(range, node.getShardCount()))
-                        .eligibility()
-                        .canVote(keyspace.id(), range));
+        return Optional.empty();
     }
 
     /** Once the cluster exists, an operator lists current members as seeds. */
