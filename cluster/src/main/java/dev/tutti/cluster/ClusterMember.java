@@ -277,7 +277,9 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                             + " and protocol version "
                             + metadata.requireNode(localNode.id()).protocolVersion()
                             + " in another process"
-                            + (isResolvedByRestart ? "" : "; run only one copy of it, and no older release"),
+                            + (isResolvedByRestart
+                                    ? ""
+                                    : "; run only one copy of it, and no older release. Writes that this process alone acknowledged at ONE exist only in this data directory"),
                     isResolvedByRestart));
         }
     }

@@ -1,11 +1,23 @@
 package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.cql.SimpleStatement;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class NodeRemovalTest {
+    private static final int SMALL_PARTITION_COUNT = 1_200;
+    private static final int LARGE_ROW_KEY = -1;
+    private static final int OVERSIZE_KEY = -2;
+
     @Test
     void replacesAtNewAddressAndRemovesNodes() throws Exception {
         try (var cluster = TestCluster.start("remove", 5)) {
@@ -17,6 +29,12 @@ class NodeRemovalTest {
             cluster.killNodes(4);
             cluster.waitUntilDown(4);
             table.deleteRows(0, 100);
+            cluster.runCommand(1, "remove-node", address4).assertFailure("--node-is-stopped");
+            try (AdminClient client = cluster.getNode(1).createAdminClient()) {
+                assertThatThrownBy(() -> client.call(
+                                AdminEndpoint.REMOVE_NODE, new AdminEndpoint.RemovalRequest(address4, false, false)))
+                        .hasMessageContaining("nodeIsStopped");
+            }
             cluster.runCommand(1, "remove-node", address4, "--node-is-stopped").assertSuccess("has left");
             cluster.getNode(4).launch();
             cluster.waitForExit(4);
@@ -57,11 +75,81 @@ class NodeRemovalTest {
                     .assertFailure("no member");
             cluster.waitUntilHealthy(5);
 
-            cluster.runCommand(4, "decommission", address4, address5).assertSuccess(address5 + " has left");
+            CommandResult.runTutti(List.of("decommission", address4, address5)).assertSuccess(address5 + " has left");
 
             cluster.waitForExit(4);
             cluster.waitForExit(5);
             table.assertRows(1, ConsistencyLevel.ALL);
         }
+    }
+
+    @Test
+    void handsOverWritesOfRemovedNodeAndRefusesItsCertificate() throws Exception {
+        try (var cluster = TestCluster.start("handover", 4, Map.of(), true)) {
+            cluster.runCql("""
+                    CREATE KEYSPACE test WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3};
+                    CREATE TABLE test.lists (key int, row int, items map<int, blob>, PRIMARY KEY (key, row))""").assertSuccess();
+            cluster.assertConvergence();
+            cluster.killNodes(1, 2, 4);
+            // Node 3 is alone in its rack, and so replicates every range.
+            try (CqlSession session = cluster.connect(3)) {
+                for (int key = 0; key < SMALL_PARTITION_COUNT; key++) {
+                    addItem(session, key, 0, 10);
+                }
+                for (int item = 0; item < 5; item++) {
+                    addItem(session, LARGE_ROW_KEY, item, 1 << 20);
+                }
+                for (int item = 0; item < 33; item++) {
+                    addItem(session, OVERSIZE_KEY, item, 1 << 20);
+                }
+            }
+            cluster.killNodes(3);
+            cluster.startNodes(1, 2, 4);
+            cluster.waitUntilDown(3);
+            String address = cluster.getNode(3).getAddress();
+            TestCluster.awaitCondition("the removal")
+                    .untilAsserted(() -> cluster.runCommand(1, "remove-node", address, "--node-is-stopped")
+                            .assertSuccess());
+
+            cluster.getNode(3).launch();
+            cluster.waitForExit(3);
+
+            assertThat(cluster.readLog(3))
+                    .contains(
+                            "in " + (SMALL_PARTITION_COUNT + 1) + " partitions",
+                            "could NOT hand over 1 partitions of test.lists");
+            try (CqlSession session = cluster.connect(1)) {
+                assertThat(session.execute("SELECT key FROM test.lists").all()).hasSize(SMALL_PARTITION_COUNT + 1);
+                assertThat(session.execute("SELECT items FROM test.lists WHERE key = " + LARGE_ROW_KEY)
+                                .one()
+                                .getMap(0, Integer.class, ByteBuffer.class))
+                        .hasSize(5);
+            }
+            cluster.assertConvergence();
+
+            cluster.eraseDisk(3);
+            cluster.getNode(3).launch();
+            cluster.waitForExit(3);
+            assertThat(cluster.readLog(3)).contains("belongs to a node that has left the cluster", "tutti init");
+
+            cluster.getLocal().getCredentials().generate(List.of(address));
+            cluster.startNodes(3);
+            cluster.waitUntilHealthy(4);
+
+            cluster.killNodes(3);
+            cluster.eraseDisk(3);
+            cluster.getNode(3).launch("--replace");
+            cluster.startNodes(3);
+            cluster.waitUntilHealthy(4);
+        }
+    }
+
+    private static void addItem(CqlSession session, int key, int item, int valueBytes) {
+        session.execute(SimpleStatement.newInstance(
+                        "UPDATE test.lists SET items[?] = ? WHERE key = ? AND row = 0",
+                        item,
+                        ByteBuffer.allocate(valueBytes),
+                        key)
+                .setConsistencyLevel(ConsistencyLevel.ONE));
     }
 }
