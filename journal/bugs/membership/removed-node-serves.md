@@ -8,12 +8,9 @@
 
 **Fix.** `tutti remove-node` first asks the node's admin port, and refuses if the node serves clients. The same script then lost 0 of 54 writes.
 
-**What no fix can cover.** If the command cannot reach the node either, or `--replace-address` takes it over, no message distinguishes the run from one in which its peers
-have died. It must then either serve ONE in both, or in neither, which would end ONE on the last live replica. So stopping it first stays the operator's duty. It stops itself on the first contact
-with a member or seed. If all of those have left, it has nobody to ask; after a restart it then coordinates nothing, since no peer confirms its clock.
-
-Handing its writes over at that contact was not tried. The node may never reach a member again, and the members purge tombstones without waiting for it, so a late write could revive a deleted row.
+**What remained.** If the command could not reach the node either, or `--replace-address` took it over, its writes were still lost. Handing them over was not
+tried at first, for fear of reviving deleted rows. It is safe within the grace period, and [the node now does it](../../design/declaring-a-node-dead.md).
 
 **Cost.** The command takes up to 5 s longer for a machine that does not answer, and 15 s for a paused process.
 
-**Tests.** `RemoveNodeCommandTest`; `ClusterKnownIssuesTest.stopsNodeThatWasRemovedWhileCutOff` for the rest.
+**Tests.** `RemoveNodeCommandTest`; `HandoverTest` and `ExclusionTest`.
