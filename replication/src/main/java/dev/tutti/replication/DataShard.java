@@ -11,8 +11,8 @@ import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
-import dev.tutti.replication.request.Coordinator;
-import dev.tutti.replication.request.NodeSuspicions;
+import dev.tutti.replication.request.dispatch.Coordinator;
+import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.snapshot.CutParticipant;
 import dev.tutti.replication.verify.ShardVerifier;
@@ -87,7 +87,7 @@ record DataShard(ShardContext context, Coordinator coordinator) {
         new CutParticipant(context, replica.getBarrier()).start();
         return new DataShard(
                 context,
-                new Coordinator(
+                Coordinator.create(
                         context, shardCount, replica, hints, suspicions, settings.request(), maxClockOffsetMicros));
     }
 }

@@ -53,7 +53,7 @@ public record RangeScanCommand(
         return withExtent(key.token(), key, rowLimit, reservedBytes);
     }
 
-    RangeScanCommand withNowSeconds(long newNowSeconds) {
+    public RangeScanCommand withNowSeconds(long newNowSeconds) {
         return new RangeScanCommand(
                 tableId,
                 firstToken,

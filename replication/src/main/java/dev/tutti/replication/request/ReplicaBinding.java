@@ -30,37 +30,37 @@ public final class ReplicaBinding {
     /** A range watermark from before the first read. Every atom that arrives later is above it. */
     private long initialWatermark;
 
-    boolean hasReplicas() {
+    public boolean hasReplicas() {
         return replicaMask != 0;
     }
 
     /** Starts an attempt of the first read, whose command has the visibility of all reads. */
-    void begin(TableMetadata table, Route route, long watermark, ReadCommand command) {
+    public void begin(TableMetadata table, long version, long watermark, ReadCommand command) {
         incarnationsBySlot.clear();
         hasIncarnationChanged = false;
         replicaMask = 0;
-        replicaSetVersion = route.fence.version();
+        replicaSetVersion = version;
         tableEpoch = table.modificationEpoch();
         repairedHlcTime = command.repairedHlcTime();
         hashedHlcTime = command.hashedHlcTime();
         initialWatermark = watermark;
     }
 
-    ReadCommand applyVisibility(ReadCommand command) {
+    public ReadCommand applyVisibility(ReadCommand command) {
         return command.withVisibility(command.hiddenColumnIds(), repairedHlcTime, hashedHlcTime);
     }
 
-    /** Returns the slots that must not answer a read after the first. */
-    int getExcludedMask(Route route) {
-        return route.allMask & ~replicaMask;
+    /** Returns the only slots that may answer a read after the first. */
+    public int getReplicaMask() {
+        return replicaMask;
     }
 
     /** Records what a replica reports with its answer. A node that runs an earlier release reports nothing. */
-    void recordIncarnation(int slot, long incarnation) {
+    public void recordIncarnation(int slot, long incarnation) {
         hasIncarnationChanged |= incarnationsBySlot.computeIfAbsent(slot, _ -> incarnation) != incarnation;
     }
 
-    void setReplicas(int answeredMask) {
+    public void setReplicas(int answeredMask) {
         replicaMask = answeredMask;
     }
 
@@ -71,8 +71,8 @@ public final class ReplicaBinding {
      * @param watermark the highest that they have reported
      */
     @Nullable
-    String findViolation(@Nullable TableMetadata table, Route route, int availableMask, long watermark) {
-        if (table == null || table.modificationEpoch() != tableEpoch || route.fence.version() != replicaSetVersion) {
+    public String findViolation(@Nullable TableMetadata table, long version, int availableMask, long watermark) {
+        if (table == null || table.modificationEpoch() != tableEpoch || version != replicaSetVersion) {
             return "the table or its replicas changed";
         }
         if ((replicaMask & ~availableMask) != 0 || hasIncarnationChanged) {

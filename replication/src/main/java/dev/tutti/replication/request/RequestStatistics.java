@@ -6,16 +6,13 @@ import java.util.Map;
 /**
  * One shard's counters since the node started.
  *
- * @param mismatchedReadCount reads whose replicas answered differently, mostly because a write was in flight
- * @param repairedReadCount the replicas that such reads had to repair
+ * @param repairedReadCount the replicas that reads had to repair
  * @param missedWriteCounts the copies of acknowledged writes that a replica missed, each of which is offered as a hint
  * @param droppedHintCount hints that were left to anti-entropy
  */
 public record RequestStatistics(
-        long writeCount,
-        long readCount,
         long hedgedReadCount,
-        long mismatchedReadCount,
+
         long repairedReadCount,
         int inFlightCount,
         Map<HintCause, Long> missedWriteCounts,

@@ -1,0 +1,101 @@
+package dev.tutti.replication.request.attempt;
+
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Starts expensive requests in order, while the weight of the running ones is below a limit. A burst of them then waits
+ * instead of exhausting memory or a replica's backlog. Confined to the shard's event loop.
+ *
+ * @param <T> the result of a request
+ */
+public final class AdmissionQueue<T> {
+    private static final double MAX_EXPECTED_TIMEOUT_SHARE = 0.5;
+
+    private final EventLoop loop;
+    private final long maxStartedWeight;
+    private final long timeoutNanos;
+    private final Queue<Entry> waitingEntries = new ArrayDeque<>();
+    private long waitingWeight;
+    private long startedWeight;
+
+    /** The time that the last request to leave the queue waited, per unit of the weight that was ahead of it. */
+    private double waitNanosPerWeight;
+
+    /** @param timeout a request that has waited longer is refused, and so at once is one that is expected to come close */
+    public AdmissionQueue(EventLoop loop, long maxStartedWeight, Duration timeout) {
+        this.loop = loop;
+        this.maxStartedWeight = maxStartedWeight;
+        timeoutNanos = timeout.toNanos();
+    }
+
+    /** The caller bounds the queue by this. */
+    public long getWaitingWeight() {
+        return waitingWeight;
+    }
+
+    /** @param starter starts the request, which must report its outcome to the callback that starter receives */
+    public void add(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+        if (waitingWeight * waitNanosPerWeight > MAX_EXPECTED_TIMEOUT_SHARE * timeoutNanos) {
+            callback.onFailure(new RequestFailure.Overloaded("the request would wait too long for earlier ones"));
+            return;
+        }
+        waitingEntries.add(new Entry(weight, callback, starter));
+        waitingWeight += weight;
+        startRequests();
+    }
+
+    private void startRequests() {
+        while (!waitingEntries.isEmpty() && startedWeight < maxStartedWeight) {
+            Entry entry = waitingEntries.remove();
+            waitingWeight -= entry.weight;
+            long waitNanos = loop.getClock().getMonotonicNanos() - entry.arrivalNanos;
+            waitNanosPerWeight = (double) waitNanos / (entry.precedingWeight + maxStartedWeight);
+            if (waitNanos > timeoutNanos) {
+                entry.callback.onFailure(
+                        new RequestFailure.Overloaded("the request waited for earlier ones until its timeout"));
+            } else {
+                startedWeight += entry.weight;
+                entry.starter.accept(entry);
+            }
+        }
+    }
+
+    private final class Entry implements RequestCallback<T> {
+        private final long arrivalNanos = loop.getClock().getMonotonicNanos();
+        private final long precedingWeight = waitingWeight;
+        private final int weight;
+        private final RequestCallback<T> callback;
+        private final Consumer<RequestCallback<T>> starter;
+
+        Entry(int weight, RequestCallback<T> callback, Consumer<RequestCallback<T>> starter) {
+            this.weight = weight;
+            this.callback = callback;
+            this.starter = starter;
+        }
+
+        @Override
+        public void onSuccess(T result) {
+            release();
+            callback.onSuccess(result);
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            release();
+            callback.onFailure(failure);
+        }
+
+        private void release() {
+            startedWeight -= weight;
+            if (!waitingEntries.isEmpty()) {
+                loop.execute(AdmissionQueue.this::startRequests);
+            }
+        }
+    }
+}

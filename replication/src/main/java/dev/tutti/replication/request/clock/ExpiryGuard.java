@@ -1,0 +1,77 @@
+package dev.tutti.replication.request.clock;
+
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a coordinator read although it knows only that the time is between minSeconds and maxSeconds. The read runs at
+ * minSeconds, and is refused if its result would differ at maxSeconds.
+ */
+public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
+    private static final RequestFailure REFUSAL = new RequestFailure.NotCoordinating(
+            "no peer has confirmed this node's clock recently, so it cannot tell whether a value's TTL has ended");
+
+    public static ExpiryGuard create(long nowSeconds, long uncertaintyMicros) {
+        long uncertaintySeconds = Math.ceilDiv(uncertaintyMicros, TimeUnit.SECONDS.toMicros(1));
+        return new ExpiryGuard(nowSeconds - uncertaintySeconds, nowSeconds, nowSeconds + uncertaintySeconds);
+    }
+
+    public RequestCallback<ReadResult> guardRead(RequestCallback<ReadResult> callback) {
+        return new ForwardingCallback<>(callback, result -> {
+            if (dependsOnTime(result)) {
+                callback.onFailure(REFUSAL);
+            } else {
+                callback.onSuccess(result);
+            }
+        });
+    }
+
+    public RequestCallback<PartitionPage> guardRangeScan(RequestCallback<PartitionPage> callback) {
+        return new ForwardingCallback<>(callback, page -> {
+            RangeScanCommand next = page.next();
+            if (page.partitions().stream().anyMatch(partition -> dependsOnTime(partition.result()))) {
+                callback.onFailure(REFUSAL);
+            } else {
+                callback.onSuccess(
+                        new PartitionPage(page.partitions(), next == null ? null : next.withNowSeconds(nowSeconds)));
+            }
+        });
+    }
+
+    private boolean dependsOnTime(@Nullable ReadResult result) {
+        return result != null && hasExpiryBetween(result, minSeconds, maxSeconds);
+    }
+
+    public static boolean hasExpiryBetween(ReadResult result, long minSeconds, long maxSeconds) {
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(result.rows()); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                if (atom.isLive(minSeconds) && !atom.isLive(maxSeconds)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    private record ForwardingCallback<T>(RequestCallback<T> callback, Consumer<T> resultHandler)
+            implements RequestCallback<T> {
+        @Override
+        public void onSuccess(T result) {
+            resultHandler.accept(result);
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            callback.onFailure(failure);
+        }
+    }
+}

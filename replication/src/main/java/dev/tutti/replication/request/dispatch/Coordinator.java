@@ -1,0 +1,46 @@
+package dev.tutti.replication.request.dispatch;
+
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.replica.Replica;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.request.RequestStatistics;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.read.ReadCoordinator;
+import dev.tutti.replication.request.routing.NodeSuspicions;
+import dev.tutti.replication.request.write.WriteCoordinator;
+
+/**
+ * Coordinates requests for the ranges that map to one shard, whether or not this node replicates them. Confined to the
+ * shard's event loop.
+ */
+public record Coordinator(
+        CoordinatorContext context, WriteCoordinator writes, ReadCoordinator reads, HintService hints) {
+    public static Coordinator create(
+            ShardContext shard,
+            int shardCount,
+            Replica replica,
+            HintService hints,
+            NodeSuspicions suspicions,
+            RequestSettings settings,
+            long maxClockOffsetMicros) {
+        var context = new CoordinatorContext(shard, shardCount, replica, suspicions, settings, maxClockOffsetMicros);
+        return new Coordinator(
+                context,
+                new WriteCoordinator(context, hints, maxClockOffsetMicros),
+                new ReadCoordinator(context),
+                hints);
+    }
+
+    public RequestStatistics getStatistics() {
+        return new RequestStatistics(
+                reads.getHedgedReadCount(),
+                reads.getRepairedReadCount(),
+                context.getInFlightCount(),
+                hints.getMissedCounts(),
+                hints.getStoredBytes(),
+                hints.getStoredCount(),
+                hints.getDeliveredCount(),
+                hints.getDroppedCount());
+    }
+}

@@ -1,0 +1,194 @@
+package dev.tutti.replication.request.dispatch;
+
+import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
+
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.RangeScanScope;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.data.Shards;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.PartitionPage;
+import dev.tutti.replication.request.RangeScanCommand;
+import dev.tutti.replication.request.ReplicaBinding;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.attempt.AdmissionQueue;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.clock.ExpiryGuard;
+import java.util.List;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Takes each request from the loop that received it to the coordinator of the shard that owns its range, and back. */
+public final class ShardRouter implements DataService {
+    private record Link(Coordinator coordinator, Executor outbound, Executor inbound) {}
+
+    private static final RequestFailure UNCONFIRMED_CLOCK = new RequestFailure.NotCoordinating(
+            "no peer has confirmed this node's clock, which a time function or a timestamp ahead of that clock needs");
+
+    private static final int DENSITY_SLOT_COUNT = 256;
+
+    /** One range scan may run per this many of {@link RequestSettings#getMaxStartedBytes}. */
+    private static final int BYTES_PER_RANGE_SCAN = 256 << 10;
+
+    private final int homeShard;
+    private final CoordinatorContext home;
+    private final AdmissionQueue<PartitionPage> rangeScans;
+    private final Link[] links;
+    private final int rangeCount;
+    private final @Nullable TableDensity[] densities = new TableDensity[DENSITY_SLOT_COUNT];
+
+    public ShardRouter(List<Coordinator> coordinators, int homeShard, int rangeCount) {
+        this.homeShard = homeShard;
+        this.rangeCount = rangeCount;
+        home = coordinators.get(homeShard).context();
+        EventLoop homeLoop = home.shard.loop();
+        rangeScans = new AdmissionQueue<>(
+                homeLoop,
+                Math.ceilDiv(home.settings.getMaxStartedBytes(), BYTES_PER_RANGE_SCAN),
+                home.settings.timeout());
+        links = coordinators.stream()
+                .map(owner -> new Link(
+                        owner,
+                        new BatchingExecutor(homeLoop, owner.context().shard.loop()),
+                        new BatchingExecutor(owner.context().shard.loop(), homeLoop)))
+                .toArray(Link[]::new);
+    }
+
+    @Override
+    public long generateTimestamp(RequestTime time) {
+        return links[homeShard].coordinator.writes().generateTimestamp(time);
+    }
+
+    @Override
+    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
+        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.toWallOriginMicros(time), verdict -> {
+            switch (verdict) {
+                case CONFIRMED -> callback.onSuccess(true);
+                case BEHIND -> callback.onFailure(UNTRUSTED_CLOCK);
+                case UNANSWERED -> callback.onFailure(UNCONFIRMED_CLOCK);
+            }
+        });
+    }
+
+    @Override
+    public void write(
+            Mutation mutation,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        int shard = getShard(mutation.key());
+        Link link = links[shard];
+        if (shard == homeShard) {
+            link.coordinator.writes().write(mutation, time, clockDependency, consistency, callback);
+        } else {
+            link.outbound.execute(() -> link.coordinator
+                    .writes()
+                    .write(
+                            mutation,
+                            time,
+                            clockDependency,
+                            consistency,
+                            new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void read(
+            ReadCommand command,
+            ConsistencyLevel consistency,
+            @Nullable ReplicaBinding binding,
+            RequestCallback<ReadResult> callback) {
+        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
+        if (guard == null) {
+            read(command, null, binding, consistency, callback);
+        } else {
+            read(command.withNowSeconds(guard.minSeconds()), null, binding, consistency, guard.guardRead(callback));
+        }
+    }
+
+    /** Returns null while peers confirm the clock. */
+    private @Nullable ExpiryGuard createExpiryGuard(long nowSeconds) {
+        long uncertaintyMicros = home.shard.cluster().getTimeService().getUncertaintyMicros();
+        return uncertaintyMicros == 0 ? null : ExpiryGuard.create(nowSeconds, uncertaintyMicros);
+    }
+
+    void read(
+            ReadCommand command,
+            @Nullable RangeScanScope rangeScan,
+            @Nullable ReplicaBinding binding,
+            ConsistencyLevel consistency,
+            RequestCallback<ReadResult> callback) {
+        int shard = getShard(command.key());
+        Link link = links[shard];
+        if (shard == homeShard) {
+            link.coordinator.reads().read(command, rangeScan, binding, consistency, callback);
+        } else {
+            link.outbound.execute(() -> link.coordinator
+                    .reads()
+                    .read(command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void listPartitions(
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        ExpiryGuard guard = createExpiryGuard(command.nowSeconds());
+        if (guard == null) {
+            startRangeScan(command, consistency, callback);
+        } else {
+            startRangeScan(command.withNowSeconds(guard.minSeconds()), consistency, guard.guardRangeScan(callback));
+        }
+    }
+
+    /** Runs a few range scans at a time, since each holds a page of rows and reads many ranges. */
+    private void startRangeScan(
+            RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
+        if (rangeScans.getWaitingWeight() >= home.settings.maxInFlightCount()) {
+            callback.onFailure(new RequestFailure.Overloaded(rangeScans.getWaitingWeight() + " scans are waiting"));
+            return;
+        }
+        rangeScans.add(
+                1,
+                callback,
+                admitted -> new RangeScanPager(
+                                this, home, getDensity(command.tableId()), command, consistency, admitted)
+                        .start());
+    }
+
+    private TableDensity getDensity(int tableId) {
+        int slot = Math.floorMod(tableId, DENSITY_SLOT_COUNT);
+        TableDensity density = densities[slot];
+        if (density == null || density.tableId != tableId) {
+            density = new TableDensity(tableId);
+            densities[slot] = density;
+        }
+        return density;
+    }
+
+    private int getShard(PartitionKey key) {
+        return Shards.getShard(Tokens.getRange(key.token(), rangeCount), links.length);
+    }
+
+    private record ReturningCallback<T>(Executor inbound, RequestCallback<T> callback) implements RequestCallback<T> {
+        @Override
+        public void onSuccess(T result) {
+            inbound.execute(() -> callback.onSuccess(result));
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            inbound.execute(() -> callback.onFailure(failure));
+        }
+    }
+}

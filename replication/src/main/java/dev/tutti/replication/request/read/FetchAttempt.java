@@ -1,0 +1,163 @@
+package dev.tutti.replication.request.read;
+
+import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.RangeScan;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.routing.Route;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first phase of a read: collects answers from enough replicas. Once one answer is known, further replicas get its
+ * hash and send data only if theirs differs, so a healthy read moves no rows and a mismatch needs no second fetch.
+ */
+final class FetchAttempt extends ReadAttempt {
+    private static final int MAX_UNRESERVED_MERGE_BYTES = 4 << 20;
+
+    /** Merging, filtering and subtracting the answers each take about their total size. */
+    private static final int MERGE_COPY_COUNT = 3;
+
+    private final @Nullable ReadResult[] answers;
+    private @Nullable ReadResult firstAnswer;
+    private boolean hasMismatch;
+
+    FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
+        super(read, route, command, aliveMask, 0, nowNanos);
+        answers = new ReadResult[route.peers.length];
+        excludeReplicas(read.getExcludedMask(route));
+    }
+
+    @Override
+    ReplicaRead createRead(int slot, int flags) {
+        flags |= read.getReplicaFlags();
+        return firstAnswer == null
+                ? new ReplicaRead(command, read.rangeScan, flags, 0, Bytes.EMPTY)
+                : new ReplicaRead(
+                        command,
+                        read.rangeScan,
+                        flags | ReplicaRead.HAS_EXPECTED_HASH,
+                        firstAnswer.computeHash(),
+                        Bytes.EMPTY);
+    }
+
+    @Override
+    void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
+        if (firstAnswer == null) {
+            firstAnswer = result;
+        } else if (status != ReplicaStatus.SAME_HASH) {
+            hasMismatch |= !result.hasSameContent(firstAnswer);
+        }
+        answers[slot] = status == ReplicaStatus.SAME_HASH ? firstAnswer : result;
+        handleSuccess(slot);
+    }
+
+    @Override
+    void complete() {
+        long nowNanos = context.shard.getMonotonicNanos();
+        context.hedgePolicy.recordRead(nowNanos - startNanos);
+        if (!read.acceptReplicas(route, getSucceededMask())) {
+            return;
+        }
+        if (hasMismatch) {
+            reconcile(nowNanos);
+        } else {
+            read.succeed(Objects.requireNonNull(firstAnswer), nowNanos);
+        }
+    }
+
+    private void reconcile(long nowNanos) {
+        List<ReadResult> received = new ArrayList<>(answers.length);
+        long answerBytes = 0;
+        boolean haveSameOmittedHash = true;
+        for (ReadResult answer : answers) {
+            if (answer != null) {
+                received.add(answer);
+                answerBytes += answer.getSizeBytes();
+                haveSameOmittedHash &=
+                        answer.omittedHash() == received.getFirst().omittedHash();
+            }
+        }
+        if (read.rangeScan != null) {
+            read.succeed(RangeScan.merge(command.key().tableId(), received), nowNanos);
+            return;
+        }
+        if (!haveSameOmittedHash) {
+            read.startOver(route, ReadRequest.RestartReason.DIFFERENT_OMITTED_HASHES);
+            return;
+        }
+
+        if (answerBytes <= MAX_UNRESERVED_MERGE_BYTES) {
+            mergeAnswers(read.reads.reconciler.get(), received, nowNanos);
+            return;
+        }
+        read.enforceDeadline();
+        EventLoop loop = context.shard.loop();
+        // The wait ends at the deadline, since the answers are reserved only until then.
+        long timeoutNanos = Math.max(0, startNanos + context.timeoutNanos - nowNanos);
+        loop.requireSuccess(loop.callReservedWithin(
+                MemoryPool.SCRATCH,
+                MERGE_COPY_COUNT * answerBytes,
+                timeoutNanos,
+                () -> {
+                    mergeAnswers(new Reconciler(), received, context.shard.getMonotonicNanos());
+                    return CompletableFuture.completedFuture(true);
+                },
+                () -> CompletableFuture.completedFuture(false)));
+    }
+
+    private void mergeAnswers(Reconciler reconciler, List<ReadResult> received, long nowNanos) {
+        Reconciler.Merge merge = reconciler.merge(command, received);
+
+        int holderMask = 0;
+        int awaitingBootstrapMask = 0;
+        var missingRows = new byte[answers.length][];
+        for (int slot = 0; slot < answers.length; slot++) {
+            ReadResult answer = answers[slot];
+            missingRows[slot] = answer == null ? merge.coveredRows() : reconciler.findMissingRows(answer, merge);
+            if (answer != null && missingRows[slot].length == 0) {
+                holderMask |= 1 << slot;
+            } else if (answer != null && isLeftToBootstrap(slot, missingRows[slot], merge)) {
+                awaitingBootstrapMask |= 1 << slot;
+            }
+        }
+        if (policy.isQuorum(holderMask | awaitingBootstrapMask)) {
+            finishRead(merge, nowNanos);
+        } else {
+            new RepairAttempt(this, merge, missingRows, holderMask, awaitingBootstrapMask, nowNanos).start();
+        }
+    }
+
+    /**
+     * Every current replica has the atoms up to the range watermark, so an incoming one gets them before the cutover,
+     * whichever sources it pulls. An undecided merge needs the repair for its next attempt.
+     */
+    private boolean isLeftToBootstrap(int slot, byte[] missingRows, Reconciler.Merge merge) {
+        return route.isIncoming(slot)
+                && merge.isDecided()
+                && computeTimes(missingRows).maxHlcTime() <= route.watermarks[read.range];
+    }
+
+    @Override
+    void abandon() {
+        RequestFailure.Failed failure = describeFailure();
+        if (getRefusal() == ReplicaStatus.NOT_READY) {
+            int readyMask = aliveMask & ~getFailedMask();
+            QuorumPolicy.Group group = policy.getLimitingGroup(readyMask);
+            int readyCount = Math.min(group.countReplicas(readyMask), group.requiredCount() - 1);
+            read.fail(new RequestFailure.Unavailable(group.requiredCount(), readyCount, failure.message()));
+            return;
+        }
+        // The Java driver shows the message of an Invalid error, but replaces that of a ReadFailure with its own.
+        read.fail(getRefusal() == ReplicaStatus.TOO_LARGE ? new RequestFailure.Invalid(failure.message()) : failure);
+    }
+}

@@ -1,0 +1,231 @@
+package dev.tutti.replication.request.read;
+
+import dev.tutti.cluster.NodeStatus;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.replica.ReplicaResponder;
+import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.attempt.Attempt;
+import dev.tutti.replication.request.attempt.AttemptTable;
+import dev.tutti.replication.request.routing.CoordinatorPeer;
+import dev.tutti.replication.request.routing.Route;
+
+/** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
+abstract class ReadAttempt extends Attempt {
+    final ReadRequest read;
+    final ReadCommand command;
+    final int aliveMask;
+
+    /** The replicas that offered an answer that is only attested. They are asked again as a last resort. */
+    int provisionalMask;
+
+    /** The replicas that lacked a recent write. Others are asked before them. */
+    int laggingMask;
+
+    ReadAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, int succeededMask, long nowNanos) {
+        super(read, route, succeededMask, nowNanos);
+        this.read = read;
+        this.command = command;
+        this.aliveMask = aliveMask;
+    }
+
+    /** Returns what to ask a replica; flags holds those that this class requires. */
+    abstract ReplicaRead createRead(int slot, int flags);
+
+    /** Handles a replica's answer, which is OK or SAME_HASH. */
+    abstract void handleAnswer(int slot, ReplicaStatus status, ReadResult result);
+
+    /** Called once, after the attempt has ended with a quorum. */
+    abstract void complete();
+
+    /** Called once, after the attempt has ended because too many replicas refused. */
+    abstract void abandon();
+
+    /** Returns whether the attempt has taken care of the awaited slot, so that no read is sent to it. */
+    boolean tryReplaceRead(int slot) {
+        return false;
+    }
+
+    final Mutation.Times computeTimes(byte[] rows) {
+        return new Mutation(command.key(), rows).computeTimes();
+    }
+
+    final void start() {
+        activate();
+        askReplicas(startNanos);
+    }
+
+    @Override
+    protected final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
+        switch (status) {
+            case OK, SAME_HASH -> {
+                if (read.rangeScan == null || detail > command.repairedHlcTime()) {
+                    read.recordWatermark(route, detail);
+                }
+                handleAnswer(slot, status, result);
+            }
+            case STALE_METADATA -> retryAtEpoch(slot, detail);
+            case EXCEEDS_RESERVATION -> {
+                deactivate();
+                read.fail(new RequestFailure.ExceedsReservation((int) detail));
+            }
+            case TOO_LARGE -> {
+                boolean isWatermarkLater = detail > command.repairedHlcTime() && !route.isMoving;
+                if (isWatermarkLater) {
+                    read.recordWatermark(route, detail);
+                }
+                if (isWatermarkLater && !read.hasRetriedForWatermark) {
+                    read.hasRetriedForWatermark = true;
+                    recordRefusal(slot, status);
+                    deactivate();
+                    read.retry(new RequestFailure.Invalid(describeFailure().message()));
+                } else {
+                    handleRefusal(slot, status);
+                }
+            }
+            default -> handleRefusal(slot, status);
+        }
+    }
+
+    final void handleRefusal(int slot, ReplicaStatus status) {
+        long nowNanos = context.shard.getMonotonicNanos();
+        if (slot != route.localSlot) {
+            route.peers[slot].recordLateOrRefusedRequest(nowNanos);
+        }
+        if (status == ReplicaStatus.PROVISIONAL_ONLY && (provisionalMask & (1 << slot)) == 0) {
+            provisionalMask |= 1 << slot;
+            recordRetryable(slot);
+        } else {
+            recordRefusal(slot, status);
+        }
+        askReplicas(nowNanos);
+    }
+
+    /** Answers the read with a merge that enough replicas have, or starts it over if the merge is not decided. */
+    final void finishRead(Reconciler.Merge merge, long nowNanos) {
+        if (merge.isDecided()) {
+            read.succeed(merge.result(), nowNanos);
+        } else {
+            read.startOver(route, ReadRequest.RestartReason.UNDECIDED_MERGE);
+        }
+    }
+
+    final void handleSuccess(int slot) {
+        if (recordSuccess(slot) == Status.SUCCEEDED) {
+            deactivate();
+            complete();
+        }
+    }
+
+    @Override
+    protected final void hedge(boolean isOverdue) {
+        long nowNanos = context.shard.getMonotonicNanos();
+        for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
+            route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
+        }
+        int spareMask = getIdleMask() & aliveMask;
+        if (spareMask != 0
+                && (isOverdue || (mayAnswerSooner(spareMask, nowNanos) && context.hedgePolicy.tryAcquireHedge()))) {
+            read.reads.hedgedReadCount++;
+            markAwaitedSlow();
+            askReplicas(nowNanos);
+        }
+    }
+
+    /** A cold, unresponsive or bootstrapping replica would add load and answer later than the slow one. */
+    private boolean mayAnswerSooner(int spareMask, long nowNanos) {
+        int slot = selectReplica(spareMask, nowNanos);
+        CoordinatorPeer.Rank rank = getRank(slot, nowNanos);
+        return (route.retainedMask & (1 << slot)) != 0
+                && rank != CoordinatorPeer.Rank.NOT_SERVING
+                && rank != CoordinatorPeer.Rank.UNRESPONSIVE;
+    }
+
+    final void askReplicas(long nowNanos) {
+        while (isActive() && getStatus() == Status.NEEDS_REQUEST) {
+            ask(selectReplica(getCandidateMask(), nowNanos), nowNanos);
+        }
+        if (isActive() && getStatus() == Status.FAILED) {
+            deactivate();
+            abandon();
+        }
+    }
+
+    private int selectReplica(int candidateMask, long nowNanos) {
+        int bestSlot = Route.NO_SLOT;
+        long bestCost = Long.MAX_VALUE;
+        for (int mask = candidateMask; mask != 0; mask &= mask - 1) {
+            int slot = Integer.numberOfTrailingZeros(mask);
+            long moveCost = (route.retainedMask & (1 << slot)) == 0 ? 1L << Integer.SIZE : 0;
+            long cost = ((long) getRank(slot, nowNanos).ordinal() << (Integer.SIZE + 1))
+                    + moveCost
+                    + route.peers[slot].distance;
+            if (cost < bestCost) {
+                bestSlot = slot;
+                bestCost = cost;
+            }
+        }
+        return bestSlot;
+    }
+
+    private CoordinatorPeer.Rank getRank(int slot, long nowNanos) {
+        if ((aliveMask & (1 << slot)) == 0) {
+            return CoordinatorPeer.Rank.DOWN;
+        }
+        if ((provisionalMask & (1 << slot)) != 0) {
+            return CoordinatorPeer.Rank.PROVISIONAL;
+        }
+        if ((laggingMask & (1 << slot)) != 0) {
+            return CoordinatorPeer.Rank.LAGGING;
+        }
+        CoordinatorPeer peer = route.peers[slot];
+        CoordinatorPeer.Rank rank =
+                peer.getRank(nowNanos, context.hedgePolicy.getDelayNanos(), route.watermarks[read.range]);
+        if (rank == CoordinatorPeer.Rank.UNRESPONSIVE) {
+            context.peerHealth.suspectReplicas(route, 1 << slot);
+            return rank;
+        }
+        // Replacing a retained replica takes a bootstrapping one, which may lack the partition and then needs a read
+        // repair.
+        if ((route.retainedMask & (1 << slot)) == 0) {
+            return CoordinatorPeer.Rank.LAGGING;
+        }
+        return context.shard.cluster().getLiveness().getNodeStatus(peer.nodeId) != NodeStatus.SERVING
+                ? CoordinatorPeer.Rank.NOT_SERVING
+                : rank;
+    }
+
+    /** A local read may outlast the attempt, and must not retain the other answers. */
+    private static ReplicaResponder createLocalResponder(AttemptTable attempts, long id) {
+        return (status, detail, result) -> {
+            Attempt attempt = attempts.get(id);
+            if (attempt != null) {
+                attempt.respond(status, detail, result);
+            }
+        };
+    }
+
+    private void ask(int slot, long nowNanos) {
+        recordRequest(1 << slot);
+        if (tryReplaceRead(slot)) {
+            return;
+        }
+        ReplicaRead replicaRead =
+                createRead(slot, (provisionalMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_PROVISIONAL);
+        if (slot == route.localSlot) {
+            context.replica.read(route.fence, replicaRead, createLocalResponder(context.attempts, getId()));
+            return;
+        }
+        CoordinatorPeer peer = route.peers[slot];
+        replicaRead.writeTo(beginMessage(slot));
+        if (sendMessage(slot, MessageType.READ_REQUEST)) {
+            peer.recordReadSent(nowNanos);
+        } else {
+            receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tutti.replication.request.routing;
+
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The nodes whose last change of probe outcome, on any shard of this node, was to a failure. One shard's timeout thus
+ * spares the others theirs, and a shard whose own link works clears the suspicion with one probe. Thread-safe.
+ */
+public final class NodeSuspicions {
+    private final Set<Integer> nodeIds = ConcurrentHashMap.newKeySet();
+
+    boolean isSuspected(int nodeId) {
+        return !nodeIds.isEmpty() && nodeIds.contains(nodeId);
+    }
+
+    void add(int nodeId) {
+        nodeIds.add(nodeId);
+    }
+
+    void remove(int nodeId) {
+        nodeIds.remove(nodeId);
+    }
+}

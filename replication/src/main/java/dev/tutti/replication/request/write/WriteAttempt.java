@@ -1,0 +1,121 @@
+package dev.tutti.replication.request.write;
+
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.hints.HintCause;
+import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.attempt.Attempt;
+import dev.tutti.replication.request.routing.CoordinatorPeer;
+import dev.tutti.replication.request.routing.Route;
+
+/**
+ * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
+ * it.
+ */
+final class WriteAttempt extends Attempt {
+    private static final int LATE_HEDGE_DELAYS = 2;
+
+    private final WriteRequest write;
+    private final Mutation mutation;
+
+    // The replicas that missed the write for a reason that a hint can overcome.
+    private int unreachableMask;
+    private int overloadedMask;
+
+    private long hlcTime;
+    private long quorumNanos;
+
+    WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
+        super(write, route, 0, nowNanos);
+        this.write = write;
+        this.mutation = mutation;
+    }
+
+    void start(Mutation.Times times, int aliveMask) {
+        activate();
+        hlcTime = times.maxHlcTime();
+        write.writes.inFlightBytes += mutation.rows().length;
+        recordRequest(route.allMask);
+        for (int slot = 0; slot < route.peers.length && isActive(); slot++) {
+            if (slot == route.localSlot) {
+                context.replica.write(route.fence, mutation, times, this);
+            } else if ((aliveMask & (1 << slot)) == 0 || !send(slot)) {
+                receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
+            }
+        }
+    }
+
+    private boolean send(int slot) {
+        mutation.writeTo(beginMessage(slot));
+        return sendMessage(slot, MessageType.WRITE_REQUEST);
+    }
+
+    @Override
+    protected void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
+        if (status == ReplicaStatus.OK) {
+            handleAcknowledgement(slot);
+        } else {
+            handleRefusal(slot, status, detail);
+        }
+        if (isActive() && (getAwaitedMask() == 0 || (write.isFinished() && write.writes.isRetainingTooMuch()))) {
+            deactivate();
+        }
+    }
+
+    /** A replica that acknowledges long after the others, as with a slow disk, would differ from them in reads. */
+    private void handleAcknowledgement(int slot) {
+        boolean hadQuorum = policy.isQuorum(getSucceededMask());
+        Status progress = recordSuccess(slot);
+        if (hadQuorum) {
+            long nowNanos = context.shard.getMonotonicNanos();
+            if (slot != route.localSlot
+                    && nowNanos - quorumNanos > LATE_HEDGE_DELAYS * context.hedgePolicy.getDelayNanos()) {
+                route.peers[slot].recordLateOrRefusedRequest(nowNanos);
+            }
+        } else if (progress == Status.SUCCEEDED) {
+            quorumNanos = context.shard.getMonotonicNanos();
+            write.succeed(WriteAcknowledgement.DURABLE, quorumNanos);
+        }
+    }
+
+    private void handleRefusal(int slot, ReplicaStatus status, long detail) {
+        Status progress = recordRefusal(slot, status);
+        context.peerHealth.recordRefusedWrite(route, slot, write.range, status, startNanos);
+        unreachableMask |= status == ReplicaStatus.UNREACHABLE ? 1 << slot : 0;
+        overloadedMask |= status == ReplicaStatus.OVERLOADED ? 1 << slot : 0;
+        boolean canExceedClosedTimestamp =
+                status == ReplicaStatus.TIMESTAMP_CLOSED && write.writes.hybridLogicalClock.advancePast(detail);
+        if (write.isFinished()) {
+            return;
+        }
+        if (status == ReplicaStatus.STALE_METADATA) {
+            retryAtEpoch(slot, detail);
+        } else if (canExceedClosedTimestamp) {
+            deactivate();
+            write.retry(describeFailure());
+        } else if (progress == Status.FAILED) {
+            write.fail(describeFailure());
+        }
+    }
+
+    @Override
+    protected void deactivate() {
+        super.deactivate();
+        write.writes.inFlightBytes -= mutation.rows().length;
+        if (getStatus() == Status.SUCCEEDED) {
+            addHints(unreachableMask, HintCause.UNREACHABLE);
+            addHints(overloadedMask, HintCause.OVERLOADED);
+            addHints(getAwaitedMask(), HintCause.UNANSWERED);
+        }
+    }
+
+    private void addHints(int missedMask, HintCause cause) {
+        for (int mask = missedMask; mask != 0; mask &= mask - 1) {
+            CoordinatorPeer peer = route.getFirstPeer(mask);
+            peer.recordMissedWrite(hlcTime);
+            write.writes.hints.add(peer.endpoint, mutation, cause);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package dev.tutti.replication.request.write;
+
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.replication.hints.HintService;
+import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.RequestSettings;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.attempt.AdmissionQueue;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.clock.HybridLogicalClock;
+
+/** Starts one shard's writes, and bounds the memory that they hold. Confined to the shard's event loop. */
+public final class WriteCoordinator {
+    /** Below this size, the limit on requests in flight is the tighter one. */
+    private static final int MIN_QUEUED_WRITE_BYTES = 2 << 10;
+
+    final CoordinatorContext context;
+    final HintService hints;
+    final HybridLogicalClock hybridLogicalClock;
+    long inFlightBytes;
+
+    private final RequestSettings settings;
+    private final AdmissionQueue<WriteAcknowledgement> largeWrites;
+
+    public WriteCoordinator(CoordinatorContext context, HintService hints, long maxClockOffsetMicros) {
+        this.context = context;
+        this.hints = hints;
+        settings = context.settings;
+        hybridLogicalClock = new HybridLogicalClock(
+                context.shard.cluster().getTimeService().getClusterClock(), maxClockOffsetMicros);
+        largeWrites = new AdmissionQueue<>(context.shard.loop(), settings.getMaxStartedBytes(), settings.timeout());
+    }
+
+    public long generateTimestamp(RequestTime time) {
+        return hybridLogicalClock.generateTimestamp(time);
+    }
+
+    public void write(
+            Mutation mutation,
+            RequestTime time,
+            ClockDependency clockDependency,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+
+        long wallOriginMicros = context.pauseGuard.toWallOriginMicros(time);
+        long heldBytes = inFlightBytes + largeWrites.getWaitingWeight();
+        if (mutation.rows().length < MIN_QUEUED_WRITE_BYTES) {
+            // Their count bounds small writes, so that large ones cannot displace them.
+            new WriteRequest(this, mutation, clockDependency, wallOriginMicros, consistency, callback).start();
+        } else if (heldBytes >= settings.maxInFlightBytes()) {
+            callback.onFailure(new RequestFailure.Overloaded("the coordinator has " + heldBytes
+                    + " bytes of writes in flight, and its limit is " + settings.maxInFlightBytes()));
+        } else {
+            largeWrites.add(
+                    mutation.rows().length,
+                    callback,
+                    queuedCallback -> new WriteRequest(
+                                    this, mutation, clockDependency, wallOriginMicros, consistency, queuedCallback)
+                            .start());
+        }
+    }
+
+    /** Returns whether finished writes should stop waiting for their remaining replicas, and leave hints instead. */
+    boolean isRetainingTooMuch() {
+        return context.attempts.size() - context.getInFlightCount() > settings.maxInFlightCount()
+                || inFlightBytes > settings.maxInFlightBytes() / 2;
+    }
+}

@@ -1,0 +1,125 @@
+package dev.tutti.replication.request.write;
+
+import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
+
+import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.ReadResult;
+import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.attempt.CoordinatedRequest;
+import dev.tutti.replication.request.routing.Route;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Assigns an HLC time to a mutation and checks it against the grace period. Each attempt gets a new HLC time. */
+final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
+    final WriteCoordinator writes;
+
+    private final Mutation mutation;
+    private final ClockDependency clockDependency;
+    private boolean wasSent;
+
+    WriteRequest(
+            WriteCoordinator writes,
+            Mutation mutation,
+            ClockDependency clockDependency,
+            long wallOriginMicros,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        super(writes.context, mutation.key(), wallOriginMicros, consistency, callback);
+        this.clockDependency = clockDependency;
+        this.writes = writes;
+        this.mutation = mutation;
+    }
+
+    @Override
+    @Nullable
+    protected RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
+        if (!context.shard.cluster().getTimeService().getClusterClock().isSet()) {
+            return UNTRUSTED_CLOCK;
+        }
+        QuorumPolicy policy = route.getPolicy(consistency);
+        int unreadyMask = context.peerHealth.findUnreadyMask(route, range, aliveMask, nowNanos);
+        if (!wasSent && unreadyMask != 0 && !policy.isQuorum(aliveMask & ~unreadyMask)) {
+            return awaitReadiness(route, aliveMask, unreadyMask, nowNanos);
+        }
+        int fullMask = context.peerHealth.findFullDiskMask(route, nowNanos);
+        if (fullMask != 0 && !policy.isQuorum(aliveMask & ~fullMask) && !mutation.isDeletion()) {
+            // Drivers show the message of this error, but not that of a WriteFailure.
+            return new RequestFailure.Overloaded("The disk of replica "
+                    + route.getFirstPeer(fullMask).endpoint.address()
+                    + " is full, and too few other replicas have space for consistency level " + consistency
+                    + ". Deletes, DROP and TRUNCATE still work");
+        }
+        long hlcTime = writes.hybridLogicalClock.generateHlcTime();
+        // Storage and hints may still hold the rows of an earlier attempt.
+        Mutation timedMutation =
+                wasSent ? new Mutation(mutation.key(), mutation.rows().clone()) : mutation;
+        Mutation.Times times = timedMutation.assignHlcTime(hlcTime);
+        if (table.gracePolicy().isBackdated(times.minTimestamp(), hlcTime)) {
+            return new RequestFailure.Invalid(
+                    "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
+                            + ". " + table.gracePolicy().explainRefusal(hlcTime));
+        }
+        wasSent = true;
+        new WriteAttempt(this, route, timedMutation, nowNanos).start(times, aliveMask);
+        return null;
+    }
+
+    /** Starts over once a peer has said whether it is rebuilding, or returns the refusal if all have just said so. */
+    private @Nullable RequestFailure awaitReadiness(Route route, int aliveMask, int unreadyMask, long nowNanos) {
+        QuorumPolicy.Group group = route.getPolicy(consistency).getLimitingGroup(aliveMask & ~unreadyMask);
+        var refusal = new RequestFailure.Unavailable(
+                group.requiredCount(),
+                group.countReplicas(aliveMask & ~unreadyMask),
+                "Cannot achieve consistency level " + consistency + ": replica "
+                        + route.getFirstPeer(unreadyMask).endpoint.address()
+                        + " is rebuilding, unreachable or waits for all other replicas to confirm its disk, and too few others"
+                        + " are alive; start them, or see tutti status and tutti trust-disk");
+        CompletableFuture<?> report = context.peerHealth.refreshReadiness(route, unreadyMask, nowNanos);
+        if (report == null) {
+            return refusal;
+        }
+        context.shard.loop().requireSuccess(report.thenRun(() -> retry(refusal)));
+        return null;
+    }
+
+    /**
+     * An expiry that is too early would erase the cell's previous value even if the write then fails. A timestamp needs the
+     * check only if no remote replica's response has to bring a time.
+     */
+    @Override
+    protected boolean needsClockCheck(Route route) {
+        return clockDependency == ClockDependency.VALUE
+                || (clockDependency == ClockDependency.TIMESTAMP
+                        && route.localSlot != Route.NO_SLOT
+                        && route.getPolicy(consistency).isQuorum(1 << route.localSlot))
+                || mutation.hasExpiringAtom();
+    }
+
+    @Override
+    protected boolean dependsOnTime(ReadResult result) {
+        return !hasPassedClockCheck();
+    }
+
+    @Override
+    @Nullable
+    protected RequestFailure describeUnconfirmedClock() {
+        return clockDependency == ClockDependency.NONE ? null : describeUntrustedClock();
+    }
+
+    @Override
+    protected RequestFailure describeUntrustedClock() {
+        return new RequestFailure.Failed(1, 0, 1, describeShortfall(UNTRUSTED_CLOCK.message()));
+    }
+
+    @Override
+    protected String describeShortfall(String cause) {
+        return "consistency level " + consistency + " was not confirmed: " + cause;
+    }
+}
