@@ -123,6 +123,22 @@ class ConfigurationTest {
     }
 
     @Test
+    void widensLimitsOnTimestampsWithTheAllowedClockOffset() {
+        var wide = Configuration.load(null, Map.of("cluster.max_clock_offset", "5s"));
+        var narrow = Configuration.load(null, Map.of("cluster.max_clock_offset", "100ms"));
+
+        assertThat(wide.cql().maxTimestampLead()).hasSeconds(6);
+        assertThat(wide.cql().maxTimestampLag()).hasSeconds(14);
+        assertThat(narrow.cql().maxTimestampLead()).hasSeconds(2);
+        assertThat(wide.withOverrides(Map.of("cql.max_timestamp_lag", "1000000h"))
+                        .cql()
+                        .maxTimestampLag())
+                .hasHours(1_000_000);
+        assertThatThrownBy(() -> wide.withOverrides(Map.of("cql.max_timestamp_lead", "0s")))
+                .hasMessageContaining("must be positive");
+    }
+
+    @Test
     void replacesOwnAddressUnlessAnotherIsNamed() {
         var own = Configuration.load(null, Map.of("listen_address", "127.0.15.1", "replace", "true"));
         var other = own.withOverrides(Map.of("replace_address", "127.0.15.2"));

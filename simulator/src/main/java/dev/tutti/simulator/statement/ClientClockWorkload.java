@@ -75,7 +75,8 @@ public final class ClientClockWorkload {
         if (!client.getLogin().isDone() || !client.getLogin().resultNow().isSuccess()) {
             handleResponse(node, client, client.getLogin(), _ -> {});
         } else if (!hasTable) {
-            String text = "CREATE TABLE IF NOT EXISTS " + TABLE + " (key int PRIMARY KEY)";
+            String text = "CREATE TABLE IF NOT EXISTS " + TABLE + " (key int PRIMARY KEY) WITH gc_grace_seconds = "
+                    + cluster.getLayout().graceSeconds();
             handleResponse(
                     node,
                     client,
@@ -106,9 +107,11 @@ public final class ClientClockWorkload {
         long sendMicros = cluster.getTrueWallMicros();
         long errorMicros = drawClockErrorMicros();
         long timestamp = sendMicros + errorMicros;
-        // A device's time may reach USING TIMESTAMP through a client whose own clock is right. It may be backdated.
+        // A device's time may reach USING TIMESTAMP through a client whose own clock is right.
         boolean isClientClockWrong = errorMicros < 0 || random.nextInt(3) > 0;
-        String using = isClientClockWrong && random.nextBoolean() ? "" : " USING TIMESTAMP " + timestamp;
+        // The clause is never backdated, so that the grace period does not refuse in place of the limit on the lag.
+        String using =
+                isClientClockWrong && random.nextBoolean() ? "" : " USING TIMESTAMP " + Math.max(timestamp, sendMicros);
         String text = "INSERT INTO " + TABLE + " (key) VALUES (" + key + ")" + using;
         long nodeErrorAtSendMicros = getClockErrorMicros(node);
         LOGGER.debug("a client with errorMicros={} sends {} to {} at {}", errorMicros, text, node, consistency);

@@ -137,11 +137,17 @@ class ClientClockTest {
     @Test
     void blamesNoClientForTheWaitInAPausedNode() {
         coordinator.getProcess().pause();
-        var earlyResponse = client.execute(QUORUM, INSERT_FIRST, getTimestamp(0));
+        long sendMicros = getTimestamp(0);
+        var earlyResponse = client.execute(QUORUM, INSERT_FIRST, sendMicros);
         scenario.simulation.runFor(LONG_PAUSE);
         coordinator.getProcess().resume();
 
         assertThat(scenario.simulation.await(earlyResponse).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+        // The node is still reading its sockets' backlog when peers confirm its clock again.
+        scenario.simulation.runFor(Duration.ofMillis(300));
+        CqlResponse lateResponse = scenario.simulation.await(client.execute(QUORUM, INSERT_FIRST, sendMicros));
+        assertThat(lateResponse.error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+        assertThat(lateResponse.message()).contains("This node was paused");
         scenario.simulation.runFor(Duration.ofSeconds(5));
         assertThat(scenario.executeStatement(client, SELECT)).isEmpty();
         assertThat(execute(QUORUM, INSERT_FIRST, -30_000).error()).isEqualTo(ErrorCode.INVALID);
