@@ -36,9 +36,7 @@ public interface ClusterService extends MetadataView {
 
     SchemaChangeService getSchemaChanges();
 
-    /**
-     *
-     * /** Asks a member for the random id of its current start. Fails with {@link dev.tutti.core.runtime.RpcException}. */
+    /** Asks a member for the random id of its current start. Fails with {@link dev.tutti.core.runtime.RpcException}. */
     CompletableFuture<Long> fetchBootId(int nodeId);
 
     /**

@@ -11,7 +11,7 @@ import dev.tutti.core.bytes.Bytes;
  */
 public record Mutation(PartitionKey key, byte[] rows) {
     /** The extremes of the times of a mutation's atoms, in microseconds. */
-    public record Times(long minTimestamp, long maxTimestamp, long minHlcTime, long maxHlcTime) {}
+    public record Times(long minTimestamp, long minHlcTime, long maxHlcTime) {}
 
     /**
      * Sets the HLC time of every atom, in place, and returns the resulting times. All atoms must have had one HLC time,
@@ -28,7 +28,6 @@ public record Mutation(PartitionKey key, byte[] rows) {
 
     private Times visitTimes(boolean assignsHlcTime, long newHlcTime) {
         long minTimestamp = Long.MAX_VALUE;
-        long maxTimestamp = Long.MIN_VALUE;
         long minHlcTime = Long.MAX_VALUE;
         long maxHlcTime = Long.MIN_VALUE;
         var atom = new AtomCursor();
@@ -38,12 +37,11 @@ public record Mutation(PartitionKey key, byte[] rows) {
                     atom.overwriteHlcTime(newHlcTime);
                 }
                 minTimestamp = Math.min(minTimestamp, atom.timestamp());
-                maxTimestamp = Math.max(maxTimestamp, atom.timestamp());
                 minHlcTime = Math.min(minHlcTime, atom.hlcTime());
                 maxHlcTime = Math.max(maxHlcTime, atom.hlcTime());
             }
         }
-        return new Times(minTimestamp, maxTimestamp, minHlcTime, maxHlcTime);
+        return new Times(minTimestamp, minHlcTime, maxHlcTime);
     }
 
     public long computeHash() {

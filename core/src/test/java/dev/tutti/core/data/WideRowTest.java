@@ -47,7 +47,7 @@ class WideRowTest {
         var hlcTimes = atoms.stream().mapToLong(AtomCursor::hlcTime).summaryStatistics();
         assertThat(new Mutation(KEY, row).computeTimes())
                 .isEqualTo(new Mutation.Times(
-                        timestamps.getMin(), timestamps.getMax(), hlcTimes.getMin(), hlcTimes.getMax()));
+                        timestamps.getMin(), hlcTimes.getMin(), hlcTimes.getMax()));
     }
 
     private static byte[] drawRow(RandomGenerator random) {

@@ -1,6 +1,6 @@
 package dev.tutti.cql.system;
 
-import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.MetadataView;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.RangeTable;
@@ -39,11 +39,11 @@ final class SizeEstimates {
 
     private record Span(int firstRange, int rangeCount) {}
 
-    private final ClusterService cluster;
+    private final MetadataView cluster;
     private final TableSizeSource source;
     private final AtomicReference<@Nullable Computation> latest = new AtomicReference<>();
 
-    SizeEstimates(ClusterService cluster, TableSizeSource source) {
+    SizeEstimates(MetadataView cluster, TableSizeSource source) {
         this.cluster = cluster;
         this.source = source;
     }

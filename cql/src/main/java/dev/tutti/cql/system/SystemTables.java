@@ -3,7 +3,7 @@ package dev.tutti.cql.system;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.MetadataView;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnMetadata;
@@ -46,13 +46,13 @@ public final class SystemTables {
 
     private record ContentKey(int tableId, boolean hasTokensPerRange, boolean hasRemoteNodes) {}
 
-    private final ClusterService cluster;
+    private final MetadataView cluster;
     private final int clientPort;
     private final SizeEstimates sizeEstimates;
     private final Map<ContentKey, CachedContent> contents = new ConcurrentHashMap<>();
     private volatile SchemaCatalog catalog;
 
-    public SystemTables(ClusterService cluster, int clientPort, TableSizeSource tableSizes) {
+    public SystemTables(MetadataView cluster, int clientPort, TableSizeSource tableSizes) {
         sizeEstimates = new SizeEstimates(cluster, tableSizes);
         this.cluster = cluster;
         this.clientPort = clientPort;

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The error is Invalid if the client is at fault. If this node may be, it is IsBootstrapping, which drivers retry on
  * another node.
  */
-public final class WriteClockPolicy {
+final class WriteClockPolicy {
     private static final int MICROS_SCALE = 6;
     private static final int MILLIS_SCALE = 3;
 
@@ -32,7 +32,7 @@ public final class WriteClockPolicy {
      * That timestamp shows the client's clock, so it is judged even if USING TIMESTAMP overrides it with a value that may
      * come from the same clock.
      */
-    public static void checkClientClock(StatementAttempt attempt, boolean allowsLag) {
+    static void checkClientClock(StatementAttempt attempt, boolean allowsLag) {
         long timestamp = attempt.getOptions().timestampMicros();
         if (timestamp != QueryOptions.NO_TIMESTAMP) {
             checkLead(attempt, timestamp, "The request's timestamp", FAST_CLIENT_REMEDY);

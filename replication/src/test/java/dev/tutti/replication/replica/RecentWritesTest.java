@@ -43,7 +43,7 @@ class RecentWritesTest {
     void waitsOnlyForPendingWriteThatHasExpectedAtom() {
         long hlcTime = TIMES.maxHlcTime();
         writes.recordAdmission(KEY, TIMES);
-        writes.recordAdmission(KEY, new Mutation.Times(30, 30, hlcTime + 1, hlcTime + 1));
+        writes.recordAdmission(KEY, new Mutation.Times(30, hlcTime + 1, hlcTime + 1));
         assertThat(writes.mayHavePendingWrite(KEY, createRows(20))).isTrue();
 
         writes.recordCompletion(new Mutation(KEY, createRows(20, 20)));
