@@ -6,6 +6,7 @@ import dev.tutti.simulator.fault.FaultProfile;
 import dev.tutti.simulator.fault.FaultSchedule;
 import dev.tutti.simulator.fault.LongStall;
 import dev.tutti.simulator.model.History;
+import dev.tutti.simulator.statement.ClientClockWorkload;
 import dev.tutti.simulator.statement.LargeResponseWorkload;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
@@ -87,6 +88,10 @@ public final class SeededRun {
         if (runsStatements) {
             statements.start();
         }
+        var clientClocks = new ClientClockWorkload(cluster);
+        if (random.nextInt(3) == 0) {
+            clientClocks.start();
+        }
         // A scan finds damage early, so half of the runs go without.
         boolean inspectsReplicas = random.nextBoolean();
         for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
@@ -103,6 +108,7 @@ public final class SeededRun {
         }
         workload.stop();
         statements.stop();
+        clientClocks.stop();
         largeResponses.stop();
         recovery.requireConvergence();
         largeResponses.requireRecovery();

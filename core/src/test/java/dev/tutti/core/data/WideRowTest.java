@@ -46,8 +46,7 @@ class WideRowTest {
         var timestamps = atoms.stream().mapToLong(AtomCursor::timestamp).summaryStatistics();
         var hlcTimes = atoms.stream().mapToLong(AtomCursor::hlcTime).summaryStatistics();
         assertThat(new Mutation(KEY, row).computeTimes())
-                .isEqualTo(new Mutation.Times(
-                        timestamps.getMin(), hlcTimes.getMin(), hlcTimes.getMax()));
+                .isEqualTo(new Mutation.Times(timestamps.getMin(), hlcTimes.getMin(), hlcTimes.getMax()));
     }
 
     private static byte[] drawRow(RandomGenerator random) {
