@@ -15,6 +15,10 @@ import java.util.concurrent.TimeUnit;
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
  * @param maxTimestampLead how far a write's timestamp may be ahead of the node's clock; it hides later writes that long
  * @param maxTimestampLag how far a request's default timestamp may be behind the node's clock when the request arrives
+ * @param statementOrderTolerance statements whose timestamps differ by at most this are applied in either order. It lets a
+ *     TRUNCATE or DROP succeed while its table is being written, and absorbs the differences between clients' clocks. Zero,
+ *     because a statement that is delayed by less can then delete or undo a later one. Raise it if tables are truncated
+ *     under load and their latest writes may be lost; see journal/design/statement-order.md
  * @param allowChangesWithSilentNodes lets TRUNCATE, DROP and other changes that invalidate writes succeed once quorums
  *     know them, so that they work while a node is down. Off, because a node that is only cut off then acknowledges
  *     writes below QUORUM that are lost. Turn it on if all requests use QUORUM or ALL; see

@@ -122,16 +122,20 @@ public final class StatementOrder {
         return Stream.concat(path.stream(), Stream.of(names)).toList();
     }
 
+    /** Returns the latest of knownRecords that is later than the statement and conflicts with it. */
+    public Optional<StatementRecord> findLaterRecord(List<StatementRecord> knownRecords) {
+        return knownRecords.stream()
+                .filter(known -> known.timestampMicros() > maxConcurrentMicros
+                        && records.stream().anyMatch(record -> record.conflictsWith(known)))
+                .max(Comparator.comparingLong(StatementRecord::timestampMicros));
+    }
+
     /**
-     * Rejects the statement if one of knownRecords is later and conflicts with it: as OUTCOME_UNKNOWN if an attempt with
+     * Rejects the statement if {@link #findLaterRecord} finds one: as OUTCOME_UNKNOWN if an attempt with
      * its timestamp has been applied, and otherwise as UNSAFE.
      */
     public void requireNoLaterStatement(List<StatementRecord> knownRecords) {
-        StatementRecord later = knownRecords.stream()
-                .filter(known -> known.timestampMicros() > maxConcurrentMicros
-                        && records.stream().anyMatch(record -> record.conflictsWith(known)))
-                .max(Comparator.comparingLong(StatementRecord::timestampMicros))
-                .orElse(null);
+        StatementRecord later = findLaterRecord(knownRecords).orElse(null);
         if (later == null) {
             return;
         }

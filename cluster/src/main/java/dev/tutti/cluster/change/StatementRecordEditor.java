@@ -36,7 +36,7 @@ final class StatementRecordEditor {
             StatementRecord record = records.get(index);
             if (record.isFloor()
                     || index < records.size() - MAX_RECORD_COUNT
-                    || record.timestampMicros() < builder.confirmedMicros - RETENTION_MICROS) {
+                    || record.timestampMicros() < builder.wallMicros - RETENTION_MICROS) {
                 floorMicros = record.timestampMicros();
             } else {
                 retained.add(record);

@@ -34,9 +34,14 @@ public record StatementRecord(List<String> path, boolean isRemoval, long valueHa
         return path.isEmpty();
     }
 
-    /** Returns whether this is the removal of otherPath or of an object that contains it. */
-    public boolean removesPath(List<String> otherPath) {
-        return isRemoval && PendingChange.isPrefix(path, shortenPath(otherPath));
+    /** Returns the highest timestamp at which records remove path or an object that contains it, or {@link Long#MIN_VALUE}. */
+    public static long findRemovalMicros(List<StatementRecord> records, List<String> path) {
+        List<String> shortPath = shortenPath(path);
+        return records.stream()
+                .filter(record -> record.isRemoval && PendingChange.isPrefix(record.path, shortPath))
+                .mapToLong(StatementRecord::timestampMicros)
+                .max()
+                .orElse(Long.MIN_VALUE);
     }
 
     /** Returns whether applying this record's statement after that of later could undo later, or act on a newer object. */

@@ -86,12 +86,12 @@ final class IntentCoordinator {
             StatementOrder order,
             Consumer<ClusterMetadata> precondition,
             Function<ChangeIntent, CompletableFuture<?>> intentCheck) {
-        if (needsIntent(context.getMetadata(), change)) {
+        if (needsIntent(context.getMetadata(), change, order)) {
             return proposeInTwoEpochs(change, order, precondition, intentCheck);
         }
         var intentRequired = new ChangeFailedException(Reason.UNAVAILABLE, "the change needs an intent");
         return proposer.propose(change, order, precondition.andThen(latest -> {
-                    if (needsIntent(latest, change)) {
+                    if (needsIntent(latest, change, order)) {
                         throw intentRequired;
                     }
                 }))
@@ -100,8 +100,10 @@ final class IntentCoordinator {
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private boolean needsIntent(ClusterMetadata base, MetadataChange change) {
+    /** A change that will be rejected needs none, and so delays no write. */
+    private boolean needsIntent(ClusterMetadata base, MetadataChange change, StatementOrder order) {
         return change instanceof SchemaChange schemaChange
+                && order.findLaterRecord(base.getStatementRecords()).isEmpty()
                 && MetadataEditor.needsIntent(
                         base, schemaChange, context.loop().getClock().getWallMicros());
     }
@@ -115,9 +117,7 @@ final class IntentCoordinator {
         ownedIds.add(intentId);
         var begin = new IntentChange.BeginIntent(
                 intentId, context.localNodeId(), ChangeScope.of(change).paths());
-        return proposer.propose(
-                        begin,
-                        precondition.andThen(latest -> order.requireNoLaterStatement(latest.getStatementRecords())))
+        return proposer.propose(begin, precondition)
                 .exceptionallyCompose(failure -> {
                     ownedIds.remove(intentId);
                     return CompletableFuture.failedFuture(toDefiniteFailure(failure));

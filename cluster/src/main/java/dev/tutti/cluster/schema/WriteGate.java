@@ -174,23 +174,15 @@ public final class WriteGate {
         var floors = new long[countIndexes(table)];
         Arrays.fill(floors, Long.MIN_VALUE);
         floors[TABLE_INDEX] = Math.max(
-                findRemovalMicros(removals, ChangeScope.createRowsPath(keyspace, table.name())),
+                StatementRecord.findRemovalMicros(removals, ChangeScope.createRowsPath(keyspace, table.name())),
                 findTruncationMicros(keyspace, table.name(), latest));
         for (ColumnMetadata column : table.columns()) {
             if (table.findDrop(column.name()).isPresent()) {
-                floors[column.id()] = findRemovalMicros(
+                floors[column.id()] = StatementRecord.findRemovalMicros(
                         removals, ChangeScope.createColumnPath(keyspace, table.name(), column.name()));
             }
         }
         return floors;
-    }
-
-    private static long findRemovalMicros(List<StatementRecord> removals, List<String> path) {
-        return removals.stream()
-                .filter(record -> record.removesPath(path))
-                .mapToLong(StatementRecord::timestampMicros)
-                .max()
-                .orElse(Long.MIN_VALUE);
     }
 
     /** Covers the statements of a cluster that stores no {@link StatementRecord} yet, whose timestamps nobody checked. */

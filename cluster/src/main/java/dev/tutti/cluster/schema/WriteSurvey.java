@@ -34,12 +34,12 @@ final class WriteSurvey {
     /**
      * @param idleNanos the age of the last write, which is all that protocol version 4 sends and reads
      * @param maxTimestampMicros of the writes that the intent would invalidate and did not delay, or {@link Long#MIN_VALUE}
-     * @param gapEndMicros the timestamps of the writes that arrived before this wall time are unknown; null if all are known
+     * @param gapAgeNanos the timestamps of the writes that are older than this are unknown; null if all are known. It is no wall time, since a node that has just started may not know that its clock is wrong.
      */
     record Report(
             long idleNanos,
             @Nullable Long maxTimestampMicros,
-            @Nullable Long gapEndMicros) {}
+            @Nullable Long gapAgeNanos) {}
 
     /** The writes before a restart of this node or the departure of another, to the tables below nextTableId. */
     private record Gap(long endNanos, int nextTableId) {}
@@ -116,23 +116,21 @@ final class WriteSurvey {
         Long publishedMicros = maxTimestampsByIntent.get(intent);
         // A member with a full disk has not published the intent, and refuses writes instead.
         long maxMicros = publishedMicros == null ? findMaxTimestamp(intent) : publishedMicros;
-        Long gapEndMicros = findGapEndMicros(intent);
-        long lastWriteMicros = Math.max(0, gapEndMicros == null ? maxMicros : Math.max(maxMicros, gapEndMicros));
-        return new Report(
-                TimeUnit.MICROSECONDS.toNanos(clock.getWallMicros() - lastWriteMicros), maxMicros, gapEndMicros);
+        long idleNanos = TimeUnit.MICROSECONDS.toNanos(clock.getWallMicros() - Math.max(0, maxMicros));
+        if (gap == null || !isAffectedByGap(intent, gap)) {
+            return new Report(idleNanos, maxMicros, null);
+        }
+        long gapAgeNanos = context.getNowNanos() - gap.endNanos();
+        return new Report(Math.min(idleNanos, gapAgeNanos), maxMicros, gapAgeNanos);
     }
 
-    private @Nullable Long findGapEndMicros(ChangeIntent intent) {
-        if (gap == null) {
-            return null;
-        }
-        long endMicros = clock.toWallMicros(gap.endNanos());
-        int nextTableId = gap.nextTableId();
+    private boolean isAffectedByGap(ChangeIntent intent, Gap latestGap) {
+        long endMicros = clock.toWallMicros(latestGap.endNanos());
         // A disk that was rolled back lacks tables that the earlier process wrote.
-        boolean isAffected = context.getMetadata().getTables().stream()
-                .filter(table -> table.id() < nextTableId || table.gracePolicy().creationMicros() < endMicros)
+        return context.getMetadata().getTables().stream()
+                .filter(table -> table.id() < latestGap.nextTableId()
+                        || table.gracePolicy().creationMicros() < endMicros)
                 .anyMatch(table -> !listInvalidatedIndexes(intent, table).isEmpty());
-        return isAffected ? endMicros : null;
     }
 
     /**
@@ -172,11 +170,14 @@ final class WriteSurvey {
                             + ". Stop the writes to the table, and repeat the statement. If there are none, check the"
                             + " clients' clocks. cql.statement_order_tolerance permits an overlap");
         }
-        if (report.gapEndMicros() != null && report.gapEndMicros() + maxLeadMicros > maxMicros) {
+        long gapMicros = report.gapAgeNanos() == null
+                ? Long.MIN_VALUE
+                : clock.toWallMicros(context.getNowNanos() - report.gapAgeNanos()) + maxLeadMicros;
+        if (gapMicros > maxMicros) {
             throw new ChangeFailedException(
                     Reason.UNSAFE,
                     "the change was not applied: it could delete later writes, because a node has restarted or left, and"
-                            + " the timestamps of its writes may reach " + (report.gapEndMicros() + maxLeadMicros)
+                            + " the timestamps of its writes may reach " + gapMicros
                             + ". Repeat the statement in " + TimeUnit.MICROSECONDS.toMillis(maxLeadMicros) + " ms");
         }
     }

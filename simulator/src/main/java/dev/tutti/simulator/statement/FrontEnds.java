@@ -7,6 +7,7 @@ import dev.tutti.cql.CqlSettings;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,10 @@ public final class FrontEnds {
     }
 
     public FrontEnds(SimulatedCluster cluster, boolean allowChangesWithSilentNodes) {
+        this(cluster, allowChangesWithSilentNodes, CqlSettings.DEFAULTS.statementOrderTolerance());
+    }
+
+    public FrontEnds(SimulatedCluster cluster, boolean allowChangesWithSilentNodes, Duration statementOrderTolerance) {
         this.cluster = cluster;
         CqlSettings defaults = CqlSettings.DEFAULTS;
         settings = new CqlSettings(
@@ -40,7 +45,7 @@ public final class FrontEnds {
                 defaults.statementCacheBytes(),
                 defaults.maxTimestampLead(),
                 defaults.maxTimestampLag(),
-                defaults.statementOrderTolerance(),
+                statementOrderTolerance,
                 allowChangesWithSilentNodes,
                 defaults.allowPartialWritesInLargeResults());
     }

@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
  * Sends statements at QUORUM and ONE through random nodes, as the administrator and as a role, while the administrator
  * keeps changing their table and that role. Each key is written once, and read after its acknowledgement: at ALL if it
  * was written at ONE. A lost copy may cost a write at ONE and the schema that it acts by, so those are then not judged.
+ * An {@link OrderingWorkload} runs beside it.
  */
 public final class StatementWorkload {
     private static final Logger LOGGER = LoggerFactory.getLogger(StatementWorkload.class);
@@ -57,6 +58,7 @@ public final class StatementWorkload {
     private final History dataHistory;
     private final RandomGenerator random;
     private final FrontEnds frontEnds;
+    private final OrderingWorkload ordering;
     private final SchemaHistory history = new SchemaHistory();
     private final Map<ClientKey, CqlClient> clients = new HashMap<>();
     private final Map<ConsistencyLevel, List<Write>> acknowledgedWrites = new EnumMap<>(ConsistencyLevel.class);
@@ -70,6 +72,7 @@ public final class StatementWorkload {
         random = cluster.getSimulation().createRandom();
         // The default refuses most changes during faults, which leaves few stale nodes to check.
         frontEnds = new FrontEnds(cluster, random.nextBoolean());
+        ordering = new OrderingWorkload(cluster);
     }
 
     public void start() {
@@ -80,10 +83,12 @@ public final class StatementWorkload {
         repeat(2 * MEAN_STATEMENT_INTERVAL_NANOS, node -> sendStatement(node, ConsistencyLevel.ONE));
         repeat(MEAN_CHANGE_INTERVAL_NANOS, this::sendChange);
         repeat(MEAN_CHANGE_INTERVAL_NANOS / 4, this::restoreObjects);
+        ordering.start();
     }
 
     public void stop() {
         isRunning = false;
+        ordering.stop();
     }
 
     /** Requires an answer to every statement, and that every node plans statements again. */
@@ -94,6 +99,7 @@ public final class StatementWorkload {
                 .filter(node -> node.isServing() && !plansStatements(node))
                 .findFirst()
                 .map(node -> "a node refuses statements: " + node));
+        ordering.requireRecovery();
     }
 
     private boolean plansStatements(SimulatedNode node) {

@@ -158,6 +158,21 @@ class RestoreTest {
     }
 
     @Test
+    void keepsRowsFromTruncateThatWasSentBeforeRestore() {
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        var driver = new SnapshotDriver(scenario, saver);
+        Capture capture = driver.saveParts();
+        long timestamp = scenario.getTimestamp() - 1;
+        assertThat(driver.importParts(capture, driver.beginRestore().targets().getFirst()))
+                .isOne();
+
+        var response = scenario.connectClient(0)
+                .execute(ConsistencyLevel.QUORUM, "TRUNCATE " + KEYSPACE + "." + FIRST_RESTORED_TABLE, timestamp);
+
+        assertThat(scenario.simulation.await(response).message()).contains("could undo a later change");
+    }
+
+    @Test
     void stopsOnceTableIsTruncated() {
         scenario.writeToAll(key, scenario.createValue(0, 1));
         var driver = new SnapshotDriver(scenario, saver);
