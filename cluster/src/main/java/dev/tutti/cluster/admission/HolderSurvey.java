@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 
 /**
  * Decides from the peers' reports which ranges could lose a write acknowledged at QUORUM without one node.
@@ -54,35 +56,39 @@ record HolderSurvey(int nodeId, boolean isReplacement, Map<Integer, List<HeldRan
                 if (!replicas.isCurrent(nodeId)) {
                     continue;
                 }
-                var holdingsByAddress = new HashMap<String, Holding>();
+                var holdingsByPeerId = new HashMap<Integer, Holding>();
                 for (int peerId : Arrays.stream(replicas.current())
                         .filter(id -> id != nodeId)
                         .toArray()) {
                     NodeInfo peer = metadata.requireNode(peerId);
                     PeerRanges reported = rangesByPeerId.computeIfAbsent(peerId, _ -> mergeReports(keyspace, peerId));
-                    holdingsByAddress.put(
-                            peer.address(),
+                    holdingsByPeerId.put(
+                            peerId,
                             lostNodeIds.contains(peerId)
                                     ? Holding.UNKNOWN
                                     : judgePeer(metadata, peer, replicas, range, reported));
                 }
-                holdingsByAddress.values().removeIf(Holding.HELD::equals);
-                int spareCount = replicas.current().length - 1 - replicas.getIntersectionCount();
-                if (holdingsByAddress.size() > spareCount) {
+                if (!hasEveryWrite(replicas, id -> holdingsByPeerId.get(id) == Holding.HELD)) {
                     rangesByKeyspace
                             .computeIfAbsent(keyspace.name(), _ -> new BitSet())
                             .set(range);
-                    nonHolders.addAll(holdingsByAddress.keySet());
-                    isConfirmed |= holdingsByAddress.values().stream()
-                                    .filter(Holding.LOST::equals)
-                                    .count()
-                            > spareCount;
+                    holdingsByPeerId.forEach((peerId, holding) -> {
+                        if (holding != Holding.HELD) {
+                            nonHolders.add(metadata.requireNode(peerId).address());
+                        }
+                    });
+                    isConfirmed |= !hasEveryWrite(
+                            replicas, id -> holdingsByPeerId.getOrDefault(id, Holding.LOST) != Holding.LOST);
                 }
             }
         }
         return rangesByKeyspace.isEmpty()
                 ? Optional.empty()
                 : Optional.of(new Risk(rangesByKeyspace, nonHolders, isConfirmed));
+    }
+
+    private static boolean hasEveryWrite(ReplicaSet replicas, IntPredicate isHolder) {
+        return QuorumPolicy.forCurrentMajority(replicas).intersectsEveryQuorum(replicas.createMask(isHolder));
     }
 
     private Holding judgePeer(

@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.server.api.ClusterStatus;
@@ -187,7 +188,7 @@ public final class StatusSummarizer {
         long upCount = members.stream()
                 .filter(member -> member.isUp() && acceptors.contains(member.address()))
                 .count();
-        return upCount > acceptors.size() / 2
+        return QuorumPolicy.isMajority(upCount, acceptors.size())
                 ? Optional.empty()
                 : Optional.of(
                         "no majority of the metadata acceptors " + String.join(", ", acceptors)
