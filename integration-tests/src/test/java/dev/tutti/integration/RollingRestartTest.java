@@ -2,6 +2,7 @@ package dev.tutti.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
 import dev.tutti.cluster.version.ProtocolVersions;
@@ -9,15 +10,18 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 @Tag("exclusive")
 class RollingRestartTest {
     private static final String CLASS_PATH_PROPERTY = "java.class.path";
+    private static final String PREVIOUS_RELEASE_VARIABLE = "TUTTI_PREVIOUS_CLASSPATH";
     private static final int VERSION = ProtocolVersions.SUPPORTED.newest();
 
     /** Local nodes start with the class path in this JVM's property. */
@@ -58,6 +62,55 @@ class RollingRestartTest {
             TestCluster.awaitCondition("the cluster switches once its last node is upgraded")
                     .untilAsserted(
                             () -> cluster.runCommand(2, "status").assertSuccess("protocol version " + (VERSION + 1)));
+        }
+    }
+
+    /** The variable holds the class path of the oldest release that upgrades one node at a time. .ci/run builds it. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = PREVIOUS_RELEASE_VARIABLE, matches = ".+")
+    void upgradesPreviousReleaseWithoutClientError() throws Exception {
+        String previousRelease = System.getenv(PREVIOUS_RELEASE_VARIABLE);
+        System.setProperty(CLASS_PATH_PROPERTY, previousRelease);
+        try (var cluster = TestCluster.create("release-upgrade", 3, Map.of(), false)) {
+            cluster.startNodes(1, 2, 3);
+            cluster.waitUntilHealthy(3);
+            var table = new KeyValueTable(cluster);
+            table.writeRows(0, 100, "before");
+
+            new CheckedLoad(cluster)
+                    .addStep("upgrade-3", () -> restartNode(cluster, 3, thisRelease))
+                    .addStep("change-schema", () -> changeSchemaThroughEachNode(cluster))
+                    .addStep("upgrade-2", () -> restartNode(cluster, 2, thisRelease))
+                    .addStep("downgrade-3", () -> restartNode(cluster, 3, previousRelease))
+                    .addStep("delete-rows", () -> table.deleteRows(0, 50))
+                    .addStep("upgrade-1", () -> restartNode(cluster, 1, thisRelease))
+                    .addStep("change-schema-again", () -> changeSchemaThroughEachNode(cluster))
+                    .addStep("upgrade-3-again", () -> restartNode(cluster, 3, thisRelease))
+                    .addStep(
+                            "switch-version",
+                            () -> cluster.waitForStatus(
+                                    "the cluster uses protocol version " + VERSION,
+                                    status -> status.protocolVersion() == VERSION))
+                    .addStep("change-schema-upgraded", () -> changeSchemaThroughEachNode(cluster))
+                    .runAndAssert();
+
+            table.assertRows(3, ConsistencyLevel.ALL);
+            for (int number = 1; number <= 3; number++) {
+                assertThat(cluster.readLog(number)).doesNotContain(" ERROR ", "Exception");
+            }
+        }
+    }
+
+    private static void changeSchemaThroughEachNode(TestCluster cluster) {
+        for (int number = 1; number <= 3; number++) {
+            cluster.runCommand(number, "shell", "-e", """
+                            CREATE TABLE test.scratch (key int PRIMARY KEY, value text);
+                            INSERT INTO test.scratch (key, value) VALUES (1, 'truncated');
+                            TRUNCATE test.scratch;
+                            ALTER TABLE test.scratch ADD note text;
+                            INSERT INTO test.scratch (key, note) VALUES (2, 'kept');
+                            SELECT * FROM test.scratch;
+                            DROP TABLE test.scratch""").assertSuccess("kept", "(1 row");
         }
     }
 

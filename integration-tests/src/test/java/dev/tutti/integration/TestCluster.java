@@ -52,12 +52,7 @@ final class TestCluster implements AutoCloseable {
 
     static TestCluster start(String name, int nodeCount, Map<String, String> settings, boolean isSecure)
             throws Exception {
-        var allSettings = new HashMap<>(settings);
-        allSettings.putIfAbsent("warm_up_timeout", "0s");
-        Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
-        var cluster = new TestCluster(
-                Files.createTempDirectory(parent, name + "-"),
-                new LocalClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
+        TestCluster cluster = create(name, nodeCount, settings, isSecure);
         try {
             cluster.local.start();
             return cluster;
@@ -65,6 +60,17 @@ final class TestCluster implements AutoCloseable {
             cluster.close();
             throw e;
         }
+    }
+
+    /** Starts no node. */
+    static TestCluster create(String name, int nodeCount, Map<String, String> settings, boolean isSecure)
+            throws IOException, GeneralSecurityException {
+        var allSettings = new HashMap<>(settings);
+        allSettings.putIfAbsent("warm_up_timeout", "0s");
+        Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
+        return new TestCluster(
+                Files.createTempDirectory(parent, name + "-"),
+                new LocalClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
     }
 
     static ConditionFactory awaitCondition(String description) {
