@@ -3,6 +3,7 @@ package dev.tutti.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.datastax.oss.driver.api.core.AllNodesFailedException;
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.DriverException;
@@ -11,6 +12,7 @@ import com.datastax.oss.driver.api.core.cql.Row;
 import com.datastax.oss.driver.api.core.cql.SimpleStatement;
 import com.datastax.oss.driver.api.core.metadata.Node;
 import com.datastax.oss.driver.api.core.servererrors.InvalidQueryException;
+import com.datastax.oss.driver.api.core.servererrors.UnavailableException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -81,8 +83,11 @@ class StaleSchemaTest {
             cluster.signalNode(3, "STOP");
             assertThatThrownBy(() ->
                             session.execute(current.createStatement(ConsistencyLevel.QUORUM, "TRUNCATE k.truncated")))
-                    .isInstanceOf(InvalidQueryException.class)
-                    .hasMessageContaining("Nothing was changed");
+                    .isInstanceOfSatisfying(
+                            AllNodesFailedException.class,
+                            failure -> assertThat(failure.getAllErrors().values())
+                                    .allSatisfy(errors ->
+                                            assertThat(errors).hasOnlyElementsOfType(UnavailableException.class)));
             cluster.runCql("DROP TABLE k.truncated").assertFailure("cql.allow_changes_with_silent_nodes");
             cluster.signalNode(3, "CONT");
 
@@ -92,6 +97,33 @@ class StaleSchemaTest {
                     .ignoreExceptionsInstanceOf(DriverException.class)
                     .untilAsserted(() -> current.execute("TRUNCATE k.truncated"));
             assertThat(session.execute(select).all()).isEmpty();
+        }
+    }
+
+    @Test
+    void statementsAreOrderedByTheDriversTimestamps() throws Exception {
+        try (TestCluster cluster = TestCluster.start("statement-order", 3);
+                CqlSession session = cluster.connectWithDefaults()) {
+            var first = new Coordinator(session, cluster, 1);
+            var second = new Coordinator(session, cluster, 2);
+            first.execute(
+                    "CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 3}",
+                    "CREATE TABLE k.truncated (key int PRIMARY KEY, value text)");
+            long earlierTimestamp = session.getContext().getTimestampGenerator().next();
+            for (int key = 0; key < KEY_COUNT; key++) {
+                first.execute("TRUNCATE k.truncated");
+                second.execute(createInsert("truncated", key));
+            }
+
+            for (String text : List.of("TRUNCATE k.truncated", "DROP KEYSPACE k", createInsert("truncated", -1))) {
+                var delayed =
+                        first.createStatement(ConsistencyLevel.QUORUM, text).setQueryTimestamp(earlierTimestamp);
+                assertThatThrownBy(() -> session.execute(delayed)).as(text).isInstanceOf(InvalidQueryException.class);
+            }
+
+            assertThat(session.execute(first.createStatement(ConsistencyLevel.ALL, "SELECT key FROM k.truncated")))
+                    .extracting(row -> row.getInt(0))
+                    .containsExactly(KEY_COUNT - 1);
         }
     }
 
