@@ -31,7 +31,9 @@ After a broken connection, 0 of 12 trials then lost writes. With speculative exe
 **Cost.** A Java 4 application must itself repeat such a statement, even if only its coordinator refuses it, as with a full disk. Python learns less from a slow refusal.
 Of overlapping truncations of a table that is being written, all but the first can fail.
 
-**What no fix can cover.** An application that marks the statement idempotent, or sets a gocql retry policy, asks for a second execution, also after a broken connection. If that has a new timestamp
+**What this fix left, and was thought to be unfixable.** An application that marks the statement idempotent, or sets a gocql retry policy, asks for a second execution, also after a broken connection. If that has a new timestamp
 and a write overtakes it, the nodes see `TRUNCATE`, `INSERT`, `TRUNCATE`, exactly as from an application that means it and whose clock is a few milliseconds behind.
 
-**Tests.** `RetriedChangeTest`, `UnpreparedChangeTest`. `TruncateKnownIssuesTest.keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate`, an expected failure, shows the rest.
+**Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
+
+**Tests.** `RetriedChangeTest`, `DelayedChangeTest.keepsWriteThatPrecedesSecondExecutionOfIdempotentTruncate`.

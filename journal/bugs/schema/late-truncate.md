@@ -44,7 +44,9 @@ A client whose timeout is below 2 s can still lose the writes of the difference,
 
 **Later fixes** cover [a driver's retry](truncate-retry-on-busy-connection.md) and [a retransmission to a resumed machine](truncate-retransmitted-after-pause.md).
 
-**What no fix can cover.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
+**What this fix left, and was thought to be unfixable.** A statement that the network delays, without a timestamp or as the first with one on its connection, has the same bytes and times as a prompt one from
 a client whose clock is slow or whose timestamp is chosen. Refusing it would keep every such client from truncating a table that it has just written. The same holds for a second delayed statement after a refusal on that connection, which equals the repeat of a client whose clock has fallen behind.
 
-**Tests.** `InterruptedChangeTest`, `SendTimeEstimatorTest`; an expected failure in `TruncateKnownIssuesTest` for the rest.
+**Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
+
+**Tests.** `InterruptedChangeTest`, `DelayedChangeTest`.

@@ -10,4 +10,6 @@
 
 **Cost.** One more comparison with the peers' clocks per request. If all nodes' clocks step ahead of a client's, each of its connections can get one refusal.
 
-**Tests.** `DelayedChangeTest.keepsWriteThatPrecedesRetransmissionOfTruncateToResumedNode`, `SendTimeEstimatorTest`.
+**Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
+
+**Tests.** `DelayedChangeTest.keepsWriteThatPrecedesRetransmissionOfTruncateToResumedNode`.

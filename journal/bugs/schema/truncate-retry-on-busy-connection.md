@@ -13,4 +13,6 @@
 **Cost.** A retry is refused if its table was written over 1.9 s after the first attempt, even if the client still waits. So is a statement with a chosen timestamp
 of the last 2 minutes, while the other requests of its connection have correct ones.
 
-**Tests.** `DelayedChangeTest.keepsWriteThatPrecedesRetryOfTruncateOnBusyConnection`, `SendTimeEstimatorTest`.
+**Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
+
+**Tests.** `DelayedChangeTest.keepsWriteThatPrecedesRetryOfTruncateOnBusyConnection`.

@@ -15,6 +15,8 @@ A model-run test of the fix changed a property and restored it during a pause, w
 
 **Cost.** One comparison per schema epoch. In the second after a pause of over 2 s, a node can refuse a prompt statement if the metadata changed meanwhile.
 
-**What remains.** As for `TRUNCATE`, a delay in the network shows only on a connection with earlier timestamps from a correct clock. A later change within 1.9 s counts as concurrent.
+**What this fix left.** As for `TRUNCATE`, a delay in the network shows only on a connection with earlier timestamps from a correct clock. A later change within 1.9 s counts as concurrent.
 
-**Test.** `AbandonedAttemptTest`. Its `refusesDelayedGrantOnNewConnection`, an expected failure, shows what remains.
+**Closed** by [ordering statements by the client's timestamp](../../design/statement-order.md), which replaced the estimates above.
+
+**Tests.** `AbandonedAttemptTest`, `StatementOrderTest`.

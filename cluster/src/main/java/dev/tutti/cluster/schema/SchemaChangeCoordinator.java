@@ -244,6 +244,13 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                 }
                 List<NodeInfo> members = epochApplications.listMembers(
                         nodeId -> needsAllMembers || broadcaster.hasAppliedEpoch(nodeId, intent.epoch()));
+                if (wasDelayedAtStart
+                        && members.size()
+                                < epochApplications.listMembers(_ -> true).size()) {
+                    throw new ChangeFailedException(
+                            Reason.UNSAFE,
+                            "the change was not applied: it was delayed, or the client's clock is behind, and it could delete later writes of a node that does not answer. Repeat the statement");
+                }
                 return writeSurvey.requireNoLaterWrite(intent, members, maxConcurrentMicros, settings.maxLeadMicros());
             });
         }

@@ -227,6 +227,30 @@ class StatementOrderTest {
     }
 
     @Test
+    void keepsWriteWhoseCoordinatorIsDownIfChangesMayProceedWithoutIt() {
+        startCluster();
+        frontEnds = new FrontEnds(scenario.cluster, true);
+        long timestamp = scenario.getTimestamp() - 1;
+        assertThat(scenario.simulation
+                        .await(submit(2, INSERT, scenario.getTimestamp()))
+                        .message())
+                .isEmpty();
+        scenario.getNode(2).getMachine().killProcess();
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(scenario.simulation.await(submit(0, TRUNCATE, timestamp)).message())
+                .contains("later writes");
+        assertThat(scenario.simulation
+                        .await(submit(0, SELECT, scenario.getTimestamp()))
+                        .values())
+                .containsExactly(1);
+        assertThat(scenario.simulation
+                        .await(submit(0, TRUNCATE, scenario.getTimestamp()))
+                        .message())
+                .isEmpty();
+    }
+
+    @Test
     void truncatesNewTableRightAfterRestart() {
         startCluster();
         scenario.restart(scenario.getNode(1));
