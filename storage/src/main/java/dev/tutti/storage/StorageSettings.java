@@ -7,8 +7,7 @@ import java.util.concurrent.TimeUnit;
  *
  * @param rangeCount the ring's range count, a power of two
  * @param memtableBytes a memtable is flushed at this size
- * @param partitionCacheBytes the size of the cache of merged partitions, less what cached indexes occupy, but at least
- *     a sixteenth of it
+ * @param partitionCacheBytes the memory of all caches, which {@link CacheBudget} divides
  * @param indexCacheBytes the most that cached block indexes and filters occupy
  * @param blockBytes the uncompressed size at which a data block ends
  * @param logSegmentBytes a multiple of 4096; a data directory keeps the value it was created with
@@ -59,7 +58,7 @@ public record StorageSettings(
                 rangeCount,
                 memtableBytes,
                 cacheBytes,
-                cacheBytes / 8 * 7,
+                new CacheBudget(cacheBytes).getMaxIndexBytes(),
                 4 * KIB,
                 8 * MIB,
                 128 * MIB,

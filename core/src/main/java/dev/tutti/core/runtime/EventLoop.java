@@ -52,6 +52,11 @@ public interface EventLoop extends Executor {
     /** Runs task on another thread. The future completes on this loop, exceptionally if task throws. */
     <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task);
 
+    /** Returns a loader whose reads complete on this loop. */
+    default BlockLoader createBlockLoader() {
+        return new ThreadBlockLoader(this);
+    }
+
     /** Runs task repeatedly with periodNanos between runs, for as long as the loop lives. */
     default void scheduleRepeatedly(long periodNanos, Runnable task) {
         schedule(periodNanos, () -> {

@@ -486,8 +486,9 @@ public final class LsmEngine implements StorageEngine {
             closing = drainLog()
                     .thenCompose(_ -> {
                         stop(StorageTasks.createClosedException());
-                        return tasks.awaitIdle();
+                        return tasks.pollUntil(() -> !reads.isLoading());
                     })
+                    .thenCompose(_ -> tasks.awaitIdle())
                     .thenCompose(_ -> {
                         catalog.close();
                         return log.close();

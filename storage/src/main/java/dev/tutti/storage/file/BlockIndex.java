@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * there. If the block ends with a fragment of a row, the entry also holds its last column.
  *
  * <p>An index from {@link LargeIndexReader} loads a long key whenever table and token do not decide a comparison. Its
- * methods then throw as {@link BlockReader} does.
+ * methods then block, and throw {@link DamagedBlockException}.
  */
 final class BlockIndex {
     static final byte[] PARTITION_END = RowSlice.ALL.end();
@@ -54,20 +54,18 @@ final class BlockIndex {
     private final @Nullable DetachedKey[] detachedKeys;
 
     private final @Nullable KeyLoader keyLoader;
-    private final boolean mayBlock;
 
     interface KeyLoader {
-        byte[] loadKey(int entry, DetachedKey key, boolean mayBlock);
+        byte[] loadKey(int entry, DetachedKey key);
     }
 
     BlockIndex(byte[] content) {
-        this(content, NO_DETACHED_KEYS, null, false);
+        this(content, NO_DETACHED_KEYS, null);
     }
 
-    BlockIndex(byte[] content, @Nullable DetachedKey[] detachedKeys, @Nullable KeyLoader keyLoader, boolean mayBlock) {
+    BlockIndex(byte[] content, @Nullable DetachedKey[] detachedKeys, @Nullable KeyLoader keyLoader) {
         this.detachedKeys = detachedKeys;
         this.keyLoader = keyLoader;
-        this.mayBlock = mayBlock;
         this.content = content;
         entryCount = Bytes.getInt(content, 0);
         filterWordCount = Bytes.getInt(content, Integer.BYTES);
@@ -81,9 +79,9 @@ final class BlockIndex {
                 + Integer.toUnsignedLong(Bytes.getInt(header, Integer.BYTES)) * Long.BYTES;
     }
 
-    /** Returns a view for an event loop, which throws {@link WouldBlockException} instead of waiting for a key. */
-    BlockIndex toNonBlocking() {
-        return mayBlock ? new BlockIndex(content, detachedKeys, keyLoader, false) : this;
+    /** Returns whether a search may block, to load a key. */
+    boolean hasDetachedKeys() {
+        return detachedKeys.length > 0;
     }
 
     static int selectFilterWord(long hash, int wordCount) {
@@ -227,8 +225,12 @@ final class BlockIndex {
         return order != 0 ? order : keys.compareSizedBytes(rowKey);
     }
 
+    boolean endsWithFragment(int entry) {
+        return (getKeyField(entry) & HAS_COLUMN) != 0;
+    }
+
     private int getLastColumnId(int entry) {
-        if ((getKeyField(entry) & HAS_COLUMN) == 0) {
+        if (!endsWithFragment(entry)) {
             return ROW_END;
         }
         ByteReader keys = openKey(entry);
@@ -257,7 +259,7 @@ final class BlockIndex {
     private ByteReader openKey(int entry) {
         DetachedKey detachedKey = findDetachedKey(entry);
         if (detachedKey != null) {
-            byte[] key = Objects.requireNonNull(keyLoader).loadKey(entry, detachedKey, mayBlock);
+            byte[] key = Objects.requireNonNull(keyLoader).loadKey(entry, detachedKey);
             return new ByteReader(key, 0, key.length);
         }
         int offset = keysStart + getKeyOffset(entry);

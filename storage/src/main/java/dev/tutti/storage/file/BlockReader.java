@@ -9,16 +9,17 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies blocks, keeping the last data block. Throws {@link DamagedBlockException}, and {@link
- * WouldBlockException} if it may not block. Reusable; not thread-safe.
+ * Reads and verifies blocks, keeping the last data block. Throws {@link DamagedBlockException}. On the loop it never
+ * blocks: it returns null instead, and its {@link ReadPlan} is then incomplete. Reusable; not thread-safe.
  */
 final class BlockReader {
     private static final long NONE = -1;
+    private static final int NOT_READ = -1;
 
     /** A short block may decompress to a huge row, which would hold the loop for milliseconds. */
     private static final int MAX_LOOP_CONTENT_BYTES = 2 << 20;
 
-    private final @Nullable BlockCache loopCache;
+    private final @Nullable ReadPlan plan;
     private final MergeMemory memory;
     private final ByteWriter content = new ByteWriter();
     private @Nullable DetachedValue detachedValue;
@@ -37,20 +38,43 @@ final class BlockReader {
 
     private long passedBytes;
 
-    /** @param loopCache the cache of the loop on which this reader runs; null if it runs elsewhere and may block */
-    BlockReader(@Nullable BlockCache loopCache, MergeMemory memory) {
+    /** @param plan null off the loop, where reads may block */
+    BlockReader(@Nullable ReadPlan plan, MergeMemory memory) {
         this.memory = memory;
-        this.loopCache = loopCache;
+        this.plan = plan;
+    }
+
+    @Nullable
+    ReadPlan getPlan() {
+        return plan;
+    }
+
+    /** Returns false if the read has left the loop, or must because a search of index may block. */
+    boolean maySearch(BlockIndex index) {
+        return mayProceed(index.hasDetachedKeys());
+    }
+
+    /** Abandons the plan, if there is one, before a step that is only allowed off the loop. */
+    private boolean mayProceed(boolean needsThread) {
+        if (plan != null && needsThread) {
+            plan.abandon();
+        }
+        return !isAbandoned();
+    }
+
+    boolean isAbandoned() {
+        return plan != null && plan.isAbandoned();
     }
 
     /** Returns a segment's index; if it is known to be damaged, one whose only block is the damaged one. */
+    @Nullable
     BlockIndex readSegment(LiveFile source, int segment, boolean shouldCache) {
         SortedFile file = source.file();
         BlockIndex index = file.getCachedSegment(segment);
         if (index != null) {
-            return restrictBlocking(index);
+            return maySearch(index) ? index : null;
         }
-        BlockIndex root = getRoot(file);
+        BlockIndex root = file.getRoot();
         if (source.isDamaged(root.getBlockOffset(segment))) {
             return root.copyEntry(segment);
         }
@@ -59,32 +83,24 @@ final class BlockReader {
         } catch (IOException | MalformedDataException e) {
             throw file.describeDamage(root, segment, file.getLowerBound(), e);
         }
-        if (shouldCache) {
+        if (shouldCache && index != null) {
             file.cacheSegment(segment, index);
         }
         return index;
     }
 
-    private BlockIndex loadSegment(SortedFile file, BlockIndex root, int segment) throws IOException {
-        if (root.getBlockLength(segment) >= LargeIndexReader.MIN_BLOCK_BYTES) {
-            if (loopCache != null) {
-                throw new WouldBlockException();
-            }
-            return file.readSegmentIndex(segment);
+    private @Nullable BlockIndex loadSegment(SortedFile file, BlockIndex root, int segment) throws IOException {
+        int length = root.getBlockLength(segment);
+        if (length >= LargeIndexReader.MIN_BLOCK_BYTES) {
+            return mayProceed(true) ? file.readSegmentIndex(segment) : null;
         }
-        var indexContent = new ByteWriter(root.getBlockLength(segment));
-        decode(file, root, segment, readStored(file, root, segment, segment), indexContent);
+        int start = readStored(file, root, segment, segment);
+        if (start == NOT_READ) {
+            return null;
+        }
+        var indexContent = new ByteWriter(length);
         // BlockIndex ignores the array's unused end.
-        return new BlockIndex(indexContent.array());
-    }
-
-    /** Returns the file's root index, whose searches block only if this reader may. */
-    BlockIndex getRoot(SortedFile file) {
-        return restrictBlocking(file.getRoot());
-    }
-
-    private BlockIndex restrictBlocking(BlockIndex index) {
-        return loopCache == null ? index : index.toNonBlocking();
+        return tryDecode(file, root, segment, start, indexContent) ? new BlockIndex(indexContent.array()) : null;
     }
 
     /** Returns whether the entry's block was read ahead. */
@@ -99,7 +115,11 @@ final class BlockReader {
      * @param index the index of the segment
      * @param lastEntry the last block to read ahead
      */
+    @Nullable
     ByteWriter readData(LiveFile source, int segment, BlockIndex index, int entry, int lastEntry) {
+        if (isAbandoned()) {
+            return null;
+        }
         SortedFile file = source.file();
         long offset = index.getBlockOffset(entry);
         if (source.isDamaged(offset)) {
@@ -110,28 +130,21 @@ final class BlockReader {
         if (contentFileId == file.getId() && contentOffset == offset) {
             return content;
         }
-        ByteWriter cached = loopCache == null ? null : loopCache.find(file.getId(), offset);
+        ByteWriter cached = plan == null ? null : plan.findContent(file, offset);
         if (cached != null) {
             return cached;
         }
         contentFileId = NONE;
         detachedValue = null;
         try {
-            int length = index.getBlockLength(entry);
-            int start = memory.exceedsShare(length) ? -1 : readStored(file, index, entry, lastEntry);
-            if (start >= 0 && !memory.exceedsShare(getContentLength(start, length))) {
-                decode(file, index, entry, start, content);
-            } else if (loopCache == null) {
-                detachedValue = memory.readBlock(
-                        file, offset, length, e -> describeDamage(file, segment, index, entry, e), content);
-            } else {
-                throw new WouldBlockException();
+            if (!tryReadContent(file, segment, index, entry, lastEntry)) {
+                return null;
             }
         } catch (IOException | MalformedDataException e) {
             throw describeDamage(file, segment, index, entry, e);
         }
-        if (loopCache != null) {
-            loopCache.offer(file.getId(), offset, content);
+        if (plan != null) {
+            plan.offerContent(file, offset, content);
         }
         contentFileId = file.getId();
         contentOffset = offset;
@@ -139,6 +152,30 @@ final class BlockReader {
         passedBytes = readBytes;
         readBytes = passedBytes + index.getBlockLength(entry);
         return content;
+    }
+
+    private boolean tryReadContent(SortedFile file, int segment, BlockIndex index, int entry, int lastEntry)
+            throws IOException {
+        int length = index.getBlockLength(entry);
+        if (!memory.exceedsShare(length)) {
+            int start = readStored(file, index, entry, lastEntry);
+            if (start == NOT_READ) {
+                return false;
+            }
+            if (!memory.exceedsShare(getContentLength(start, length))) {
+                return tryDecode(file, index, entry, start, content);
+            }
+        }
+        if (!mayProceed(true)) {
+            return false;
+        }
+        detachedValue = memory.readBlock(
+                file,
+                index.getBlockOffset(entry),
+                length,
+                e -> describeDamage(file, segment, index, entry, e),
+                content);
+        return true;
     }
 
     /** Returns what the content that {@link #readData} returned last lacks. */
@@ -152,18 +189,20 @@ final class BlockReader {
         return file.describeDamage(index, entry, file.getRoot().getLowerBound(segment, file.getLowerBound()), cause);
     }
 
-    /** Returns where the entry's block starts in stored. */
+    /** Returns where the entry's block starts in stored, or {@link #NOT_READ}. */
     private int readStored(SortedFile file, BlockIndex index, int entry, int lastEntry) throws IOException {
         long offset = index.getBlockOffset(entry);
         if (!isBuffered(file, index, entry)) {
             int length = Math.toIntExact(index.getBlockOffset(lastEntry) + index.getBlockLength(lastEntry) - offset);
             storedFileId = NONE;
-            checkBlockSize(index.getBlockLength(entry));
+            if (!admitBlock(index.getBlockLength(entry))) {
+                return NOT_READ;
+            }
             stored.clear().reserve(length);
-            if (loopCache == null) {
+            if (plan == null) {
                 readWithReadAhead(file, offset, index.getBlockLength(entry));
-            } else if (!file.getHandle().tryRead(offset, stored.array(), 0, length)) {
-                throw new WouldBlockException();
+            } else if (!plan.tryRead(file, offset, stored)) {
+                return NOT_READ;
             }
             storedFileId = file.getId();
             storedOffset = offset;
@@ -185,17 +224,18 @@ final class BlockReader {
         return blockLength < BlockCodec.HEADER_BYTES ? 0 : BlockCodec.getContentLength(stored.array(), start);
     }
 
-    private void decode(SortedFile file, BlockIndex index, int entry, int start, ByteWriter target) {
+    private boolean tryDecode(SortedFile file, BlockIndex index, int entry, int start, ByteWriter target) {
         int length = index.getBlockLength(entry);
-        checkBlockSize(getContentLength(start, length));
+        if (!admitBlock(getContentLength(start, length))) {
+            return false;
+        }
         BlockCodec.decode(stored.array(), start, length, file.getChecksumSeed(), index.getBlockOffset(entry), target);
+        return true;
     }
 
-    private void checkBlockSize(int blockBytes) {
-        if (loopCache != null && blockBytes > MAX_LOOP_CONTENT_BYTES) {
-            throw new WouldBlockException();
-        }
+    private boolean admitBlock(int blockBytes) {
         ReadAllowance.checkBlock(this, blockBytes);
+        return mayProceed(blockBytes > MAX_LOOP_CONTENT_BYTES);
     }
 
     MergeMemory getMemory() {

@@ -25,15 +25,6 @@ record DetachedKey(long fileOffset, int length, int checksum) {
         return key;
     }
 
-    /** @throws WouldBlockException unless the page cache has the intact key; a blocking read then reports the cause */
-    byte[] readCachedBytes(FileHandle handle) throws IOException {
-        var key = new byte[length];
-        if (!handle.tryRead(fileOffset, key, 0, length) || Bytes.computeChecksum(key, 0, length) != checksum) {
-            throw new WouldBlockException();
-        }
-        return key;
-    }
-
     /** Returns the copy of this key that ends at endOffset. */
     DetachedKey locateCopy(long endOffset) {
         return new DetachedKey(endOffset - length, length, checksum);

@@ -1,15 +1,26 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowSlice;
 import dev.tutti.storage.rows.DetachedValue;
 import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.RowChunks;
+import dev.tutti.storage.rows.RowIterator;
+import dev.tutti.storage.rows.SliceIterator;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Random access to one partition of one file, a block at a time. Methods throw as {@link BlockReader} does. */
+/**
+ * Random access to one partition of one file, a block at a time. Methods throw as {@link BlockReader} does. On the loop,
+ * a block that is not in memory goes into the {@link ReadPlan}, and the partition seems to end before it.
+ */
 public final class FilePartition implements RowChunks {
+    /** A slice that is expected to take more blocks of one file from the disk is read on a thread. */
+    private static final int MAX_PLANNED_BLOCK_COUNT = 8;
+
     private final BlockReader reader;
     private final LiveFile source;
     private final PartitionKey key;
@@ -18,6 +29,9 @@ public final class FilePartition implements RowChunks {
     private int segment;
     private BlockIndex index;
     private int entry;
+    private RowSlice slice = RowSlice.ALL;
+    private boolean isReversed;
+    private int rowLimit;
 
     private FilePartition(BlockReader reader, LiveFile source, PartitionKey key, int segment, BlockIndex index) {
         this.reader = reader;
@@ -32,20 +46,20 @@ public final class FilePartition implements RowChunks {
     public static final class Opener {
         private final BlockReader reader;
 
-        /** @param loopCache null off the loop, where reads may block */
-        public Opener(@Nullable BlockCache loopCache, MergeMemory memory) {
-            reader = new BlockReader(loopCache, memory);
+        /** @param plan null off the loop, where reads may block */
+        public Opener(@Nullable ReadPlan plan, MergeMemory memory) {
+            reader = new BlockReader(plan, memory);
         }
 
-        /** Returns null if the filter excludes the partition. Reads no data block. */
+        /** Returns null if the filter excludes the partition, or if the plan lacks its index. Reads no data block. */
         public @Nullable FilePartition open(LiveFile source, PartitionKey key) {
-            BlockIndex root = reader.getRoot(source.file());
-            int segment = root.findCeiling(key, Bytes.EMPTY);
+            BlockIndex root = source.file().getRoot();
+            int segment = reader.maySearch(root) ? root.findCeiling(key, Bytes.EMPTY) : root.getEntryCount();
             if (segment == root.getEntryCount()) {
                 return null;
             }
             BlockIndex index = reader.readSegment(source, segment, true);
-            return index.mightContain(KeyHash.compute(key))
+            return index != null && index.mightContain(KeyHash.compute(key))
                     ? new FilePartition(reader, source, key, segment, index)
                     : null;
         }
@@ -74,7 +88,9 @@ public final class FilePartition implements RowChunks {
         if (!source.file().getSummary().filtersRows() || !FilterHashes.isListable(rowKey.length)) {
             return true;
         }
-        seekSegment(rowKey, 0);
+        if (!seekSegment(rowKey, 0)) {
+            return false;
+        }
         long partitionHash = KeyHash.compute(key);
         return index.mightContain(FilterHashes.computeRowHash(partitionHash, Bytes.computeHash(rowKey)))
                 || index.mightContain(FilterHashes.computeUnlistedRowsHash(partitionHash));
@@ -86,18 +102,27 @@ public final class FilePartition implements RowChunks {
         return lastEntry < index.getEntryCount() && index.isContinued(lastEntry, key);
     }
 
+    /** Returns the rows in newSlice. The caller expects to take at most newRowLimit of them, which bounds the plan. */
+    public RowIterator openSlice(RowSlice newSlice, boolean newIsReversed, int newRowLimit) {
+        slice = newSlice;
+        isReversed = newIsReversed;
+        rowLimit = newRowLimit;
+        return new SliceIterator(this, slice, isReversed);
+    }
+
     @Override
     public boolean seekChunk(byte[] rowKey, int columnId, RowCursor target) {
-        seekSegment(rowKey, columnId);
+        if (!seekSegment(rowKey, columnId)) {
+            return false;
+        }
         entry = index.findCeiling(key, rowKey, columnId);
         return loadChunk(target);
     }
 
-    private void seekSegment(byte[] rowKey, int columnId) {
-        BlockIndex root = reader.getRoot(source.file());
-        if (root.isContinued(segment, key) || (segment > 0 && root.isContinued(segment - 1, key))) {
-            moveToSegment(root.findCeiling(key, rowKey, columnId));
-        }
+    private boolean seekSegment(byte[] rowKey, int columnId) {
+        BlockIndex root = source.file().getRoot();
+        boolean spansSegments = root.isContinued(segment, key) || (segment > 0 && root.isContinued(segment - 1, key));
+        return !spansSegments || moveToSegment(root.findCeiling(key, rowKey, columnId));
     }
 
     @Override
@@ -105,9 +130,12 @@ public final class FilePartition implements RowChunks {
         if (!index.isContinued(entry, key)) {
             return false;
         }
-        if (++entry == index.getEntryCount()) {
-            moveToSegment(segment + 1);
+        if (entry + 1 < index.getEntryCount()) {
+            entry++;
+        } else if (moveToSegment(segment + 1)) {
             entry = 0;
+        } else {
+            return false;
         }
         return loadChunk(target);
     }
@@ -117,10 +145,9 @@ public final class FilePartition implements RowChunks {
         if (entry > 0) {
             return index.isContinued(--entry, key) && loadChunk(target);
         }
-        if (segment == 0 || !reader.getRoot(source.file()).isContinued(segment - 1, key)) {
+        if (segment == 0 || !source.file().getRoot().isContinued(segment - 1, key) || !moveToSegment(segment - 1)) {
             return false;
         }
-        moveToSegment(segment - 1);
         entry = index.getEntryCount() - 1;
         return loadChunk(target);
     }
@@ -135,16 +162,52 @@ public final class FilePartition implements RowChunks {
         return source.file().getSummary().findMaxTimestamp(key.tableId());
     }
 
-    private void moveToSegment(int newSegment) {
-        if (newSegment != segment) {
-            index = reader.readSegment(source, newSegment, true);
+    private boolean moveToSegment(int newSegment) {
+        BlockIndex newIndex = newSegment == segment ? index : reader.readSegment(source, newSegment, true);
+        if (newIndex != null) {
+            index = newIndex;
             segment = newSegment;
+        }
+        return newIndex != null;
+    }
+
+    /** Adds to plan the blocks behind the missing current one that the slice probably needs, to save a round. */
+    private void planReadAhead(ReadPlan plan) {
+        if (index.endsWithFragment(entry)) {
+            // Only the merge knows which fragments of a large row it needs.
+            plan.abandon();
+            return;
+        }
+        if (slice.isSingleRow()) {
+            return;
+        }
+        SortedFile file = source.file();
+        int step = isReversed ? -1 : 1;
+        int lastEntry =
+                Math.min(index.findCeiling(key, isReversed ? slice.start() : slice.end()), index.getEntryCount() - 1);
+        double remainingBytes =
+                file.estimateStoredBytes(rowLimit * file.getSummary().estimateRowBytes(key.tableId()))
+                        - index.getBlockLength(entry) / 2.0;
+        for (int next = entry + step; step * (lastEntry - next) >= 0 && remainingBytes > 0; next += step) {
+            if (Math.abs(next - entry) == MAX_PLANNED_BLOCK_COUNT) {
+                plan.abandon();
+                return;
+            }
+            if (!source.isDamaged(index.getBlockOffset(next))) {
+                plan.addBlock(new BlockAddress(file, index.getBlockOffset(next), index.getBlockLength(next)));
+            }
+            remainingBytes -= index.getBlockLength(next);
         }
     }
 
     private boolean loadChunk(RowCursor target) {
         target.reset(Bytes.EMPTY);
-        for (section.reset(reader.readData(source, segment, index, entry, entry)); section.next(); ) {
+        ByteWriter content = reader.readData(source, segment, index, entry, entry);
+        if (content == null) {
+            planReadAhead(Objects.requireNonNull(reader.getPlan()));
+            return false;
+        }
+        for (section.reset(content); section.next(); ) {
             if (section.hasKey(key)) {
                 section.openRows(target, source.getDiscardedHlcTime(key));
                 break;

@@ -1,5 +1,6 @@
 package dev.tutti.storage.file;
 
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowCursor;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over a file's selected partitions. It reads neither segments nor blocks whose keys or greatest HLC time the
- * selection excludes, but does not filter the atoms of the others by HLC time. Methods block, and throw {@link
- * DamagedBlockException}.
+ * selection excludes, but does not filter the atoms of the others by HLC time. Methods throw {@link
+ * DamagedBlockException}. The scan ends early where its {@link BlockReader} returns no block.
  */
 final class FileScan implements PartitionIterator {
     /** Read-ahead doubles up to this, so that a short scan reads little. */
@@ -110,8 +111,7 @@ final class FileScan implements PartitionIterator {
         row.reset(Bytes.EMPTY);
         entry = nextEntry - 1;
         if (nextEntry == segmentIndex.getEntryCount()) {
-            segment =
-                    Math.max(segment, reader.getRoot(source.file()).findCeiling(partitionKey, rowKey, minColumnId) - 1);
+            segment = Math.max(segment, source.file().getRoot().findCeiling(partitionKey, rowKey, minColumnId) - 1);
         }
     }
 
@@ -128,7 +128,10 @@ final class FileScan implements PartitionIterator {
 
     private boolean loadNextBlock(@Nullable PartitionKey skippedKey) {
         SortedFile file = source.file();
-        BlockIndex root = reader.getRoot(file);
+        BlockIndex root = file.getRoot();
+        if (!reader.maySearch(root)) {
+            return false;
+        }
         if (skippedKey != null && index != null && index.isContinued(entry, skippedKey)) {
             // The next block to load is then the partition's last one, or the first of the segment that holds that.
             entry = index.findCeiling(skippedKey, BlockIndex.PARTITION_END) - 1;
@@ -141,8 +144,11 @@ final class FileScan implements PartitionIterator {
                 entry = findVisibleEntry(index, entry + 1, segmentLowerBound);
                 if (entry < index.getEntryCount()) {
                     int lastEntry = reader.isBuffered(file, index, entry) ? entry : findReadAheadEnd(index);
-                    section.reset(reader.readData(source, segment, index, entry, lastEntry));
-                    return true;
+                    ByteWriter content = reader.readData(source, segment, index, entry, lastEntry);
+                    if (content != null) {
+                        section.reset(content);
+                    }
+                    return content != null;
                 }
             }
             index = null;
@@ -152,6 +158,9 @@ final class FileScan implements PartitionIterator {
             }
             segmentLowerBound = root.getLowerBound(segment, file.getLowerBound());
             index = reader.readSegment(source, segment, cachesIndexes);
+            if (index == null) {
+                return false;
+            }
             entry = -1;
         }
     }

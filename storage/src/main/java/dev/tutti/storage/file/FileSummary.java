@@ -109,6 +109,16 @@ public record FileSummary(
         }
     }
 
+    /** Returns the mean uncompressed size of the table's rows, or 0 if it is not recorded. */
+    long estimateRowBytes(int tableId) {
+        for (TableSummary table : tables) {
+            if (table.tableId() == tableId && table.details() != null) {
+                return table.rowBytes() / Math.max(1, table.details().rowCount());
+            }
+        }
+        return 0;
+    }
+
     /** Returns an upper bound of the table's timestamps. */
     long findMaxTimestamp(int tableId) {
         for (TableSummary table : tables) {

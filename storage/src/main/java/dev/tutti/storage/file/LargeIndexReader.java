@@ -4,6 +4,8 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
 import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +56,9 @@ final class LargeIndexReader {
                 != expectedChecksum) {
             throw new MalformedDataException("checksum mismatch");
         }
-        return new BlockIndex(content.toByteArray(), detachedKeys, keyLoader, true);
+        return Arrays.stream(detachedKeys).allMatch(Objects::isNull)
+                ? new BlockIndex(content.toByteArray())
+                : new BlockIndex(content.toByteArray(), detachedKeys, keyLoader);
     }
 
     /** The length comes from bytes that are not verified yet. */

@@ -34,7 +34,7 @@ public final class LayerScan implements PartitionIterator {
     @Override
     public @Nullable PartitionKey nextPartition() {
         PartitionKey key = scan == null ? null : scan.nextPartition();
-        while (key == null && nextIndex < pieces.size()) {
+        while (key == null && nextIndex < pieces.size() && !reader.isAbandoned()) {
             FileSet.Piece piece = pieces.get(nextIndex++);
             LiveFile source = piece.source();
             if (source.overlaps(selection, piece.span())) {

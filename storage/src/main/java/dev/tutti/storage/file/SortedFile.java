@@ -95,27 +95,23 @@ public final class SortedFile {
 
     /** Blocks. */
     BlockIndex readSegmentIndex(int segment) throws IOException {
-        return readIndex(
-                root.getBlockOffset(segment),
-                root.getBlockLength(segment),
-                (_, key, mayBlock) -> loadKey(segment, key, mayBlock));
+        return readIndex(root.getBlockOffset(segment), root.getBlockLength(segment), (_, key) -> loadKey(segment, key));
     }
 
-    private byte[] loadKey(int segment, DetachedKey key, boolean mayBlock) {
+    private byte[] loadKey(int segment, DetachedKey key) {
         try {
-            return mayBlock ? key.readBytes(handle) : key.readCachedBytes(handle);
+            return key.readBytes(handle);
         } catch (IOException | MalformedDataException e) {
             throw describeDamage(root, segment, getLowerBound(), e);
         }
     }
 
     /** Searches cannot skip a key of the root, so the copy that ends the segment's index replaces a damaged one. */
-    private byte[] loadRootKey(int segment, DetachedKey key, boolean mayBlock) {
+    private byte[] loadRootKey(int segment, DetachedKey key) {
         try {
-            return loadKey(segment, key, mayBlock);
+            return loadKey(segment, key);
         } catch (DamagedBlockException _) {
-            return loadKey(
-                    segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)), mayBlock);
+            return loadKey(segment, key.locateCopy(root.getBlockOffset(segment) + root.getBlockLength(segment)));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
+import dev.tutti.storage.CacheBudget;
 import dev.tutti.storage.rows.KeyHash;
 import dev.tutti.storage.rows.RowSplice;
 import java.util.Arrays;
@@ -34,7 +35,6 @@ public final class PartitionCache {
     /** An entry that outgrows its array gets one spare byte per this many. */
     private static final int GROWTH_DIVISOR = 16;
 
-    private static final int MIN_CAPACITY_DIVISOR = 16;
     private static final int USE_COUNT_MASK = 3;
     private static final int ARRAY_OVERHEAD_BYTES = 24;
     private static final int CAPACITY_BYTES_PER_SLOT = 192;
@@ -68,7 +68,7 @@ public final class PartitionCache {
     private final WidePartitionCache widePartitions;
     private final RecentMisses recentMisses;
     private final RowSplice splice = new RowSplice();
-    private final long maxCapacityBytes;
+    private final CacheBudget budget;
     private final int maxPartitionBytes;
     private long capacityBytes;
     private long sizeBytes;
@@ -78,8 +78,10 @@ public final class PartitionCache {
     /** Never read. It keeps the compiler from removing the loads of {@link #prefetchRows}. */
     int prefetchSink;
 
-    PartitionCache(long capacityBytes, ReadLimits limits, int rangeCount) {
-        summaries = new DeletionSummaryCache(limits.summaryCacheBytes());
+    PartitionCache(ReadLimits limits, int rangeCount) {
+        budget = limits.cacheBudget();
+        capacityBytes = budget.computePartitionBytes(0);
+        summaries = new DeletionSummaryCache(budget.getMaxSummaryBytes());
         widePartitions = new WidePartitionCache(limits);
         int slotCount = Integer.highestOneBit(
                 Math.clamp(capacityBytes / CAPACITY_BYTES_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT));
@@ -88,8 +90,6 @@ public final class PartitionCache {
         mask = slotCount - 1;
         recentMisses = new RecentMisses(slotCount / SLOTS_PER_RECENT_MISS);
         rangeGenerations = new int[rangeCount];
-        maxCapacityBytes = capacityBytes;
-        this.capacityBytes = capacityBytes;
         maxPartitionBytes = limits.maxWholePartitionBytes();
         sizeBytes = (long) slotCount * SLOT_BYTES;
     }
@@ -225,9 +225,10 @@ public final class PartitionCache {
         }
     }
 
-    /** Leaves byteCount of the capacity to other caches. */
-    void setReservedBytes(long byteCount) {
-        capacityBytes = Math.max(maxCapacityBytes / MIN_CAPACITY_DIVISOR, maxCapacityBytes - byteCount);
+    /** Adapts the capacity to the size of the other caches, of which externalBytes are not reachable from here. */
+    void resize(long externalBytes) {
+        capacityBytes =
+                budget.computePartitionBytes(externalBytes + summaries.getSizeBytes() + widePartitions.getSizeBytes());
         evictExcess();
     }
 

@@ -9,11 +9,10 @@ import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowSlice;
-import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.FilePartition;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.MergeMemory;
-import dev.tutti.storage.file.WouldBlockException;
+import dev.tutti.storage.file.ReadPlan;
 import dev.tutti.storage.read.DeletionSummary.OmittedRanges;
 import dev.tutti.storage.read.DeletionSummary.OmittedRows;
 import dev.tutti.storage.rows.MergedRows;
@@ -26,8 +25,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers a read by merging memtables and files. Throws {@link dev.tutti.storage.file.DamagedBlockException}, and
- * {@link WouldBlockException} if it may not block. Reusable; not thread-safe.
+ * Answers a read by merging memtables and files. Throws {@link dev.tutti.storage.file.DamagedBlockException}.
+ * Reusable; not thread-safe.
  */
 final class PartitionReader {
     /** A read that merges more rows, such as one through many tombstones, starts over on a read thread. */
@@ -43,8 +42,9 @@ final class PartitionReader {
     private static final int MAX_COLLECTED_KEY_BYTES = 12 << 20;
 
     private static final int COLLECTED_KEY_OVERHEAD_BYTES = 96;
+    private static final int ALL_ROWS = Integer.MAX_VALUE;
 
-    private final @Nullable BlockCache loopCache;
+    private final @Nullable ReadPlan plan;
     private final ReadLimits limits;
     private final List<FilePartition.Opener> openers = new ArrayList<>();
     private final List<FilePartition> filePartitions = new ArrayList<>();
@@ -61,11 +61,10 @@ final class PartitionReader {
     private boolean hasSummarizedSources;
     private @Nullable DeletionSummary newSummary;
     private int mergedRowCount;
-    private long takenBlockCount;
 
-    /** @param loopCache null off the loop, where reads may block */
-    PartitionReader(@Nullable BlockCache loopCache, ReadLimits limits) {
-        this.loopCache = loopCache;
+    /** @param plan null off the loop, where reads may block */
+    PartitionReader(@Nullable ReadPlan plan, ReadLimits limits) {
+        this.plan = plan;
         this.limits = limits;
         memory = new MergeMemory(limits.minFragmentBytes(), 0);
         rows = new MergedRows(byteCount -> countMergedRows(Math.ceilDiv(byteCount, FRAGMENT_BYTES_PER_ROW)));
@@ -74,7 +73,9 @@ final class PartitionReader {
     /**
      * @param skipsWholePartition whether to read only the command's slices, without trying to load all rows for the cache
      * @param summary applies to command, and describes the same state as memtables and files
+     * @return null if the plan is incomplete
      */
+    @Nullable
     ReadResult read(
             ReadCommand command,
             List<RowChunks> memtables,
@@ -91,9 +92,11 @@ final class PartitionReader {
             memory.reset(filePartitions.size());
             hasTriedWholePartition = !skipsWholePartition;
             hasWholePartition = hasTriedWholePartition && loadWholePartition();
-            return hasWholePartition
-                    ? builder.build(command, wholePartition.array(), 0, wholePartition.length())
-                    : readSlices(command, summary);
+            if (hasWholePartition) {
+                return isComplete() ? builder.build(command, wholePartition.array(), 0, wholePartition.length()) : null;
+            }
+            ReadResult result = readSlices(command, summary);
+            return isComplete() ? result : null;
         } finally {
             memtablePartitions = List.of();
             filePartitions.clear();
@@ -127,7 +130,7 @@ final class PartitionReader {
         return summary;
     }
 
-    /** Returns whether the last read, which would have blocked, had met only deletions, and enough for a summary. */
+    /** Returns whether the last read, whose plan was incomplete, had met only deletions, and enough for a summary. */
     boolean wasPassingDeletions() {
         return hasBegunSlices
                 && builder.getLiveRowCount() == 0
@@ -139,14 +142,9 @@ final class PartitionReader {
         return mergedRowCount;
     }
 
-    /** Returns the number of data blocks read since the last call. */
-    long takeBlockCount() {
-        long previousCount = takenBlockCount;
-        takenBlockCount = 0;
-        for (int index = 0; index < openers.size(); index++) {
-            takenBlockCount += openers.get(index).getBlockCount();
-        }
-        return takenBlockCount - previousCount;
+    /** Returns the number of data blocks read so far. */
+    long getBlockCount() {
+        return openers.stream().mapToLong(FilePartition.Opener::getBlockCount).sum();
     }
 
     /** Returns the memory that this reader keeps for blocks and for its result. */
@@ -162,7 +160,7 @@ final class PartitionReader {
     private void openFiles(PartitionKey key, List<LiveFile> files) {
         for (int index = 0; index < files.size(); index++) {
             if (openers.size() == filePartitions.size()) {
-                openers.add(new FilePartition.Opener(loopCache, memory));
+                openers.add(new FilePartition.Opener(plan, memory));
             }
             FilePartition partition = openers.get(filePartitions.size()).open(files.get(index), key);
             if (partition != null) {
@@ -179,7 +177,7 @@ final class PartitionReader {
         }
         wholePartition.clear();
         int headerRowCount = 0;
-        for (beginMerge(SliceIterator.WHOLE_PARTITION, false); rows.nextRow(); ) {
+        for (beginMerge(SliceIterator.WHOLE_PARTITION, false, ALL_ROWS); rows.nextRow() && isComplete(); ) {
             RowCursor row = rows.getRow();
             if (row.isFragment()
                     || wholePartition.length() + row.rowLength() > limits.maxWholePartitionBytes()
@@ -223,8 +221,9 @@ final class PartitionReader {
 
         boolean shouldAddRanges = omittedRangeCount >= limits.minSummarizedRowCount();
         if ((shouldAddRanges || leadingRows != null)
+                && isComplete()
                 && headerBytes - (shouldAddRanges ? omittedRangeBytes : 0) <= DeletionSummary.MAX_HEADER_BYTES
-                && headerBytes * MAX_SUMMARY_EXPANSION < limits.summaryCacheBytes()) {
+                && headerBytes * MAX_SUMMARY_EXPANSION < limits.cacheBudget().getMaxSummaryBytes()) {
             beginHeader(summary);
             hasSummarizedSources = summary == null;
             newSummary = DeletionSummary.create(
@@ -285,7 +284,7 @@ final class PartitionReader {
     private byte @Nullable [] collectRowKeys(ReadCommand command, List<byte[]> keys) {
         long keyBytes = 0;
         for (RowSlice slice : command.isReversed() ? command.slices().reversed() : command.slices()) {
-            for (beginMerge(slice, command.isReversed()); nextRow(); ) {
+            for (beginMerge(slice, command.isReversed(), ALL_ROWS); nextRow(); ) {
                 RowCursor row = rows.getRow();
                 if (keys.isEmpty() || row.compareKey(keys.getLast()) != 0) {
                     if (keyBytes >= MAX_COLLECTED_KEY_BYTES) {
@@ -301,7 +300,7 @@ final class PartitionReader {
 
     private void beginHeader(@Nullable DeletionSummary summary) {
         if (summary == null) {
-            beginMerge(SliceIterator.HEADER, false);
+            beginMerge(SliceIterator.HEADER, false, ALL_ROWS);
         } else {
             rows.begin(false);
             rows.addSource(new SliceIterator(new SingleChunk(summary.headerRows(), 0), SliceIterator.HEADER, false));
@@ -315,7 +314,7 @@ final class PartitionReader {
         boolean isFirstSlice = true;
         for (RowSlice slice : isReversed ? command.slices().reversed() : command.slices()) {
             boolean skipsKnown = (isFirstSlice || known.hash() == 0) && known.maySkip(slice, isReversed);
-            beginMerge(skipsKnown ? known.skip(slice, isReversed) : slice, isReversed);
+            beginMerge(skipsKnown ? known.skip(slice, isReversed) : slice, isReversed, command.liveRowLimit());
             if (isFirstSlice) {
                 isFirstSlice = false;
                 leadingRows = addLeadingRows(command, skipsKnown ? known : new OmittedRows(slice, 0));
@@ -360,21 +359,27 @@ final class PartitionReader {
         return new OmittedRows(slice, hash);
     }
 
+    /** Even if the plan is incomplete, this positions the sources, so that each slice adds its blocks to the same round. */
     private boolean nextRow() {
-        countMergedRows(1);
-        return rows.nextRow();
+        return countMergedRows(1) && rows.nextRow() && isComplete();
     }
 
-    private void countMergedRows(int rowCount) {
+    private boolean isComplete() {
+        return plan == null || plan.isComplete();
+    }
+
+    /** Returns false if the read has left the loop. */
+    private boolean countMergedRows(int rowCount) {
         mergedRowCount += rowCount;
-        if (loopCache != null && mergedRowCount > MAX_LOOP_ROW_COUNT) {
-            throw new WouldBlockException();
+        if (plan != null && mergedRowCount > MAX_LOOP_ROW_COUNT) {
+            plan.abandon();
         }
+        return plan == null || !plan.isAbandoned();
     }
 
-    private void beginMerge(RowSlice slice, boolean isReversed) {
+    private void beginMerge(RowSlice slice, boolean isReversed, int rowLimit) {
         rows.begin(isReversed);
-        if (slice.isEmpty()) {
+        if (slice.isEmpty() || !countMergedRows(0)) {
             return;
         }
         for (RowChunks partition : memtablePartitions) {
@@ -384,7 +389,7 @@ final class PartitionReader {
         boolean isSingleRow = slice.isSingleRow();
         for (FilePartition partition : filePartitions) {
             if (isHeader ? partition.mightHaveHeader() : !isSingleRow || partition.mightHaveRow(slice.start())) {
-                rows.addSource(new SliceIterator(partition, slice, isReversed));
+                rows.addSource(partition.openSlice(slice, isReversed, rowLimit));
             }
         }
     }

@@ -10,10 +10,9 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.RowCursor;
 import dev.tutti.storage.catalog.View;
-import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.FilePartition;
 import dev.tutti.storage.file.MergeMemory;
-import dev.tutti.storage.file.WouldBlockException;
+import dev.tutti.storage.file.ReadPlan;
 import dev.tutti.storage.rows.KeySelection;
 import dev.tutti.storage.rows.MergedPartitions;
 import dev.tutti.storage.rows.MergedRows;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * {@link PartitionReader} does. Reusable; not thread-safe.
  */
 final class RangeReader {
-    private final @Nullable BlockCache loopCache;
+    private final @Nullable ReadPlan plan;
     private final int rangeCount;
     private final int minFragmentBytes;
     private final MergedRows mergedRows;
@@ -38,17 +37,17 @@ final class RangeReader {
     private final ByteWriter output = new ByteWriter();
     private int examinedRowCount;
 
-    /** @param loopCache null off the loop, where reads may block */
-    RangeReader(@Nullable BlockCache loopCache, int rangeCount, ReadLimits limits) {
+    /** @param plan null off the loop, where reads may block */
+    RangeReader(@Nullable ReadPlan plan, int rangeCount, ReadLimits limits) {
         minFragmentBytes = limits.minFragmentBytes();
         memory = new MergeMemory(minFragmentBytes, 0);
         mergedRows = new MergedRows(
                 byteCount -> countExaminedRows(Math.ceilDiv(byteCount, PartitionReader.FRAGMENT_BYTES_PER_ROW)));
-        this.loopCache = loopCache;
+        this.plan = plan;
         this.rangeCount = rangeCount;
     }
 
-    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
+    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. The result is valid only if the plan is complete. */
     ReadResult read(ReadCommand command, RangeScanScope scope, View view) {
         MergedPartitions partitions =
                 openPartitions(KeySelection.selectRangesAfter(command.key(), scope.ranges(), rangeCount), view);
@@ -64,6 +63,7 @@ final class RangeReader {
             remainingCount -= partition.result() == null ? 1 : Math.max(1, builder.getLiveRowCount());
             omittedValueBytes += builder.getOmittedValueBytes();
             if (remainingCount <= 0
+                    || !countExaminedRows(0)
                     || omittedValueBytes >= ReadResultBuilder.MAX_OMITTED_VALUE_BYTES
                     || examinedRowCount >= RangeScan.MAX_ROW_COUNT
                     || output.length() >= ReadResultBuilder.MAX_RESULT_BYTES) {
@@ -78,7 +78,7 @@ final class RangeReader {
         var sources = new ArrayList<PartitionIterator>();
         for (int layerIndex = 0; layerIndex < view.files().getLayerCount(); layerIndex++) {
             if (openers.size() == layerIndex) {
-                openers.add(new FilePartition.Opener(loopCache, memory));
+                openers.add(new FilePartition.Opener(plan, memory));
             }
             sources.add(view.files().openShortScan(layerIndex, selection, openers.get(layerIndex)));
         }
@@ -90,8 +90,7 @@ final class RangeReader {
     private @Nullable ReadResult readRows(ReadCommand command, RowIterator rows) {
         builder.begin(command);
         long headerBytes = 0;
-        while (rows.nextRow()) {
-            countExaminedRows(1);
+        while (rows.nextRow() && countExaminedRows(1)) {
             RowCursor row = rows.getRow();
             if (row.isFragment()) {
                 return null;
@@ -109,10 +108,12 @@ final class RangeReader {
         return builder.finish();
     }
 
-    private void countExaminedRows(int rowCount) {
+    /** Returns whether the merge may go on. */
+    private boolean countExaminedRows(int rowCount) {
         examinedRowCount += rowCount;
-        if (examinedRowCount > 2 * RangeScan.MAX_ROW_COUNT && loopCache != null) {
-            throw new WouldBlockException();
+        if (examinedRowCount > 2 * RangeScan.MAX_ROW_COUNT && plan != null) {
+            plan.abandon();
         }
+        return plan == null || plan.isComplete();
     }
 }

@@ -2,6 +2,7 @@ package dev.tutti.storage.read;
 
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
+import dev.tutti.storage.CacheBudget;
 import dev.tutti.storage.StorageSettings;
 
 /**
@@ -17,21 +18,12 @@ record ReadLimits(
         int maxWholePartitionBytes,
         int maxWholeHeaderRowCount,
         int minSummarizedRowCount,
-        long blockCacheBytes,
-        long maxLargeBlockBytes,
-        long summaryCacheBytes,
-        long wideCacheBytes,
+        CacheBudget cacheBudget,
         long maxRangeTombstoneBytes) {
     /** This much is allowed on any heap. */
     private static final long MIN_RANGE_TOMBSTONE_LIMIT_BYTES = 32 << 20;
 
     static final int MAX_WHOLE_PARTITION_BLOCK_COUNT = 4;
-
-    /**
-     * The blocks of wide partitions get this part of the partition cache's budget. Their summaries may take as much,
-     * and large blocks twice that.
-     */
-    private static final int SIDE_CACHE_DIVISOR = 16;
 
     private static final long MAX_WIDE_PARTITION_BYTES = 16 << 20;
 
@@ -39,16 +31,12 @@ record ReadLimits(
     private static final int BLOCK_BYTES_PER_HEADER_ROW = 64;
 
     static ReadLimits of(StorageSettings settings, MemoryAccount memory) {
-        long sideCacheBytes = settings.partitionCacheBytes() / SIDE_CACHE_DIVISOR;
         return new ReadLimits(
                 settings.getMinFragmentBytes(),
                 MAX_WHOLE_PARTITION_BLOCK_COUNT * settings.blockBytes(),
                 Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_HEADER_ROW),
                 Math.ceilDiv(settings.blockBytes(), BLOCK_BYTES_PER_SUMMARIZED_ROW),
-                sideCacheBytes,
-                2 * sideCacheBytes,
-                sideCacheBytes,
-                settings.partitionCacheBytes() / 2,
+                new CacheBudget(settings.partitionCacheBytes()),
                 Math.max(MIN_RANGE_TOMBSTONE_LIMIT_BYTES, memory.getSharedCapacityBytes(MemoryPool.RESULT)));
     }
 
@@ -62,7 +50,7 @@ record ReadLimits(
     }
 
     long getMaxWidePartitionBytes() {
-        return Math.min(MAX_WIDE_PARTITION_BYTES, wideCacheBytes / 2);
+        return Math.min(MAX_WIDE_PARTITION_BYTES, cacheBudget.getMaxWidePartitionBytes() / 2);
     }
 
     /** A longer row is not cached, since each write to it would copy all of it. */

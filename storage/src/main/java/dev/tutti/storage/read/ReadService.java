@@ -1,57 +1,53 @@
 package dev.tutti.storage.read;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
-import dev.tutti.core.memory.MemoryPool;
-import dev.tutti.core.memory.ReadAllowance;
-import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.storage.CacheBudget;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
 import dev.tutti.storage.StorageSettings;
 import dev.tutti.storage.catalog.DamageTracker;
 import dev.tutti.storage.catalog.FileCatalog;
 import dev.tutti.storage.catalog.View;
+import dev.tutti.storage.file.BlockAddress;
 import dev.tutti.storage.file.BlockCache;
 import dev.tutti.storage.file.DamagedBlockException;
 import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
-import dev.tutti.storage.file.WouldBlockException;
+import dev.tutti.storage.file.PendingLoads;
+import dev.tutti.storage.file.ReadPlan;
 import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.task.StorageTasks;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves a read from the partition cache; else on the loop, from blocks that are in memory; else on a read thread.
- * Confined to the loop.
+ * Serves a read from the partition cache, or else merges it on the loop. If that attempt lacks blocks, they are loaded
+ * and it is repeated. A read that is too large for the loop is merged on a read thread. Confined to the loop.
  */
 public final class ReadService {
     private static final int MAX_PENDING_DISK_READ_COUNT = 1024;
 
-    /** A read that has waited this long for memory is refused, since it retains the memtables of its view. */
-    private static final long MEMORY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Indexes, data blocks, and the blocks that the first plan did not foresee. Each round repeats the merge so far. */
+    private static final int MAX_LOAD_ROUND_COUNT = 3;
+
+    private static final int MAX_LOADED_BYTES_PER_READ = 128 << 10;
 
     /** A reader that a huge row has grown beyond this is replaced, or it would keep that memory for good. */
     private static final int MAX_LOOP_READER_BYTES = 16 << 20;
-
-    private static final int MAX_IDLE_READER_COUNT = 64;
-    private static final int MAX_IDLE_READER_BYTES = 96 << 10;
-
-    private static final CompletableFuture<Boolean> NOW = CompletableFuture.completedFuture(true);
 
     private final StorageTasks tasks;
     private final FileCatalog catalog;
@@ -59,12 +55,16 @@ public final class ReadService {
     private final FileStore store;
     private final PartitionCache cache;
     private final BlockCache blockCache;
+    private final ReadPlan plan;
+    private final PendingLoads loads;
+    private final ReadThreads threads;
     private final ReadLimits limits;
     private final ReadResultBuilder builder = new ReadResultBuilder();
     private PartitionReader loopReader;
     private final RangeReader loopRangeReader;
     private final int rangeCount;
-    private final ArrayDeque<PartitionReader> idleDiskReaders = new ArrayDeque<>();
+    private int loadingReadCount;
+    private long loadedBlockBytes;
     private int pendingDiskReadCount;
     private long readCount;
     private long cacheHitCount;
@@ -78,12 +78,15 @@ public final class ReadService {
         this.catalog = catalog;
         this.damage = damage;
         limits = ReadLimits.of(settings, tasks.getLoop().getMemory());
-        cache = new PartitionCache(
-                settings.partitionCacheBytes() - limits.blockCacheBytes(), limits, settings.rangeCount());
         rangeCount = settings.rangeCount();
-        blockCache = new BlockCache(limits.blockCacheBytes(), limits.maxLargeBlockBytes(), settings.blockBytes());
-        loopReader = new PartitionReader(blockCache, limits);
-        loopRangeReader = new RangeReader(blockCache, rangeCount, limits);
+        cache = new PartitionCache(limits, rangeCount);
+        CacheBudget budget = limits.cacheBudget();
+        blockCache = new BlockCache(budget.getBlockBytes(), budget.getMaxLargeBlockBytes(), settings.blockBytes());
+        plan = new ReadPlan(blockCache);
+        loads = new PendingLoads(tasks.getLoop().createBlockLoader());
+        threads = new ReadThreads(tasks);
+        loopReader = new PartitionReader(plan, limits);
+        loopRangeReader = new RangeReader(plan, rangeCount, limits);
     }
 
     public void read(ReadCommand command, ReadCallback callback) {
@@ -110,24 +113,27 @@ public final class ReadService {
         if (!checkReadable(damage.checkRanges(scope.ranges()), callback)) {
             return;
         }
+        View view = catalog.getView();
         ReadResult result;
+        // A range scan learns its blocks one after another, so it would need a round for each.
+        plan.begin(Map.of(), 0);
         try {
-            result = loopRangeReader.read(command, scope, catalog.getView());
-        } catch (WouldBlockException e) {
-            if (checkDiskCapacity(callback)) {
-                runOnReadThread(
-                        NOW,
-                        catalog.getView().files().listAll(),
-                        view -> new RangeReader(null, rangeCount, limits).read(command, scope, view),
-                        (_, _) -> {},
-                        callback);
-            }
-            return;
+            result = loopRangeReader.read(command, scope, view);
         } catch (DamagedBlockException e) {
             failRead(e, callback);
             return;
         }
-        callback.onResult(result);
+        if (plan.isComplete()) {
+            callback.onResult(result);
+        } else if (checkDiskCapacity(callback)) {
+            List<LiveFile> files = beginWaiting(view.files().listAll());
+            onCompletion(
+                    threads.runMerge(() -> new RangeReader(null, rangeCount, limits).read(command, scope, view)),
+                    (scan, failure) -> {
+                        endWaiting(files);
+                        reportOutcome(scan, failure, callback);
+                    });
+        }
     }
 
     private boolean checkReadable(@Nullable StorageException damageRefusal, ReadCallback callback) {
@@ -148,6 +154,7 @@ public final class ReadService {
         boolean skipsWholePartition = isKnownWide || !cache.admitMiss(key);
         PartitionReader reader = loopReader;
         ReadResult result;
+        plan.begin(Map.of(), computeLoadLimitBytes(0));
         try {
             result = cached == null
                     ? reader.read(
@@ -157,23 +164,17 @@ public final class ReadService {
                             skipsWholePartition,
                             summary)
                     : reader.read(command, List.of(cached.openChunks()), List.of(), true, summary);
-        } catch (WouldBlockException e) {
-            readFromDisk(
-                    command,
-                    snapshotMemtables(view, key),
-                    skipsWholePartition,
-                    summary,
-                    reader.wasPassingDeletions() || cache.getSummaries().isSearchingSlicesOf(command),
-                    callback);
-            return;
         } catch (DamagedBlockException e) {
             failRead(e, callback);
             return;
         } finally {
-            if (reader.getBufferBytes() > MAX_LOOP_READER_BYTES) {
-                blockCount += reader.takeBlockCount();
-                loopReader = new PartitionReader(blockCache, limits);
+            replaceGrownReader();
+        }
+        if (result == null) {
+            if (checkDiskCapacity(callback)) {
+                new WaitingRead(command, skipsWholePartition, summary, callback).start(reader.wasPassingDeletions());
             }
+            return;
         }
         cacheHitCount += cached == null ? 0 : 1;
         if (cached == null && evictRowsOlderThanSummary(reader, key)) {
@@ -186,6 +187,18 @@ public final class ReadService {
         }
         fillCache(reader, key);
         callback.onResult(result);
+    }
+
+    private void replaceGrownReader() {
+        if (loopReader.getBufferBytes() > MAX_LOOP_READER_BYTES) {
+            blockCount += loopReader.getBlockCount();
+            loopReader = new PartitionReader(plan, limits);
+        }
+    }
+
+    /** Returns how much more a read may load that holds heldBytes of blocks. */
+    private long computeLoadLimitBytes(long heldBytes) {
+        return Math.min(MAX_LOADED_BYTES_PER_READ - heldBytes, CacheBudget.MAX_LOADED_BLOCK_BYTES - loadedBlockBytes);
     }
 
     /**
@@ -204,19 +217,17 @@ public final class ReadService {
 
     private void loadWidePartition(PartitionKey key, WidePartitionCache.Entry entry) {
         List<RowChunks> memtables = snapshotMemtables(catalog.getView(), key);
-        List<LiveFile> files = catalog.getView().files().select(key);
+        List<LiveFile> files = beginWaiting(catalog.getView().files().select(key));
         long maxBytes = cache.getWidePartitions().getLoadLimitBytes(entry);
-        var loaded = new AtomicReference<@Nullable WidePartition>();
-        runOnReadThread(
-                NOW,
-                files,
-                _ -> {
-                    loaded.set(WidePartitionLoader.load(key, memtables, files, limits, maxBytes));
-                    return ReadResult.EMPTY;
-                },
-                (_, _) -> cache.getWidePartitions().finishLoad(entry, loaded.get()),
-                // A later read meets the same failure and reports it.
-                ReadCallback.completing(new CompletableFuture<>()));
+        onCompletion(
+                threads.runMerge(
+                        () -> Optional.ofNullable(WidePartitionLoader.load(key, memtables, files, limits, maxBytes))),
+                (loaded, failure) -> {
+                    cache.getWidePartitions().finishLoad(entry, loaded == null ? null : loaded.orElse(null));
+                    endWaiting(files);
+                    // A later read meets the same failure and reports it.
+                    reportOutcome(ReadResult.EMPTY, failure, ReadCallback.completing(new CompletableFuture<>()));
+                });
     }
 
     private void fillCache(PartitionReader reader, PartitionKey key) {
@@ -224,13 +235,10 @@ public final class ReadService {
         reader.fillCache(cache, key);
     }
 
-    /** Indexes come first: one of them saves a disk read for all of its thousands of partitions. So do huge values. */
     public void resizeCache() {
-        cache.setReservedBytes(tasks.getLoop().getMemory().getOverdraftShareBytes()
+        cache.resize(tasks.getLoop().getMemory().getOverdraftShareBytes()
                 + store.getCachedIndexBytes()
-                + blockCache.getLargeBlockBytes()
-                + cache.getSummaries().getSizeBytes()
-                + cache.getWidePartitions().getSizeBytes());
+                + blockCache.getLargeBlockBytes());
     }
 
     private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
@@ -244,59 +252,146 @@ public final class ReadService {
         return snapshots;
     }
 
-    /** @param passesDeletions whether the read needs a summary, which one read of its partition at a time searches for */
-    private void readFromDisk(
-            ReadCommand command,
-            List<RowChunks> memtables,
-            boolean skipsWholePartition,
-            @Nullable DeletionSummary summary,
-            boolean passesDeletions,
-            ReadCallback callback) {
-        if (!checkDiskCapacity(callback)) {
-            return;
-        }
-        diskReadCount++;
-        DeletionSummaryCache summaries = cache.getSummaries();
-        boolean isSearch = passesDeletions && !summaries.isSearching(command.key());
-        if (isSearch) {
-            summaries.beginSearch(command);
-        }
-        CompletableFuture<@Nullable DeletionSummary> bestSummary = passesDeletions && !isSearch
-                ? summaries.awaitSearch(command.key()).thenApply(found -> chooseSummary(command, found, summary))
-                : CompletableFuture.completedFuture(summary);
-        Memtable activeMemtable = catalog.getView().memtables().getLast();
-        Object version = activeMemtable.getVersion(command.key());
-        PartitionReader reader = idleDiskReaders.isEmpty() ? new PartitionReader(null, limits) : idleDiskReaders.pop();
-        List<LiveFile> files = catalog.getView().files().select(command.key());
-        runOnReadThread(
-                bestSummary,
-                files,
-                _ -> reader.read(command, memtables, files, skipsWholePartition, bestSummary.resultNow()),
-                (view, hasSucceeded) -> {
-                    if (hasSucceeded) {
-                        evictRowsOlderThanSummary(reader, command.key());
-                    }
-                    if (isSearch) {
-                        summaries.finishSearch(command.key(), hasSucceeded ? reader.takeSummary() : null);
-                    }
-                    if (hasSucceeded
-                            && catalog.isCurrent(view)
-                            && version.equals(activeMemtable.getVersion(command.key()))) {
-                        fillCache(reader, command.key());
-                    }
-                    blockCount += reader.takeBlockCount();
-                    if (idleDiskReaders.size() < MAX_IDLE_READER_COUNT
-                            && reader.getBufferBytes() <= MAX_IDLE_READER_BYTES) {
-                        idleDiskReaders.push(reader);
-                    }
-                },
-                callback);
-    }
+    /** A read that its first attempt did not finish. Every further one merges the sources as they were at that time. */
+    private final class WaitingRead implements PendingLoads.Listener {
+        private final ReadCommand command;
+        private final boolean skipsWholePartition;
+        private final ReadCallback callback;
+        private final View view = catalog.getView();
+        private final Object memtableVersion;
+        private final List<RowChunks> memtables;
+        private final List<LiveFile> files;
+        private final Map<BlockAddress, byte[]> loadedBlocks = new HashMap<>(4);
+        private @Nullable DeletionSummary summary;
+        private boolean isSearch;
+        private int roundCount;
+        private int heldBytes;
+        private int pendingBlockCount;
+        private boolean hasFailedLoad;
 
-    private static @Nullable DeletionSummary chooseSummary(
-            ReadCommand command, @Nullable DeletionSummary found, @Nullable DeletionSummary earlier) {
-        DeletionSummary adapted = found == null ? null : found.adaptTo(command);
-        return adapted == null ? earlier : adapted;
+        WaitingRead(
+                ReadCommand command,
+                boolean skipsWholePartition,
+                @Nullable DeletionSummary summary,
+                ReadCallback callback) {
+            this.command = command;
+            this.skipsWholePartition = skipsWholePartition;
+            this.summary = summary;
+            this.callback = callback;
+            memtableVersion = getMemtableVersion();
+            memtables = snapshotMemtables(view, command.key());
+            files = beginWaiting(view.files().select(command.key()));
+            diskReadCount++;
+        }
+
+        private Object getMemtableVersion() {
+            return view.memtables().getLast().getVersion(command.key());
+        }
+
+        /** @param passesDeletions whether the read needs a summary, which one read of its partition at a time searches for */
+        void start(boolean passesDeletions) {
+            DeletionSummaryCache summaries = cache.getSummaries();
+            if (!passesDeletions && !summaries.isSearchingSlicesOf(command)) {
+                loadMissingBlocks();
+            } else if (summaries.isSearching(command.key())) {
+                tasks.getLoop()
+                        .requireSuccess(summaries.awaitSearch(command.key()).thenAccept(found -> {
+                            DeletionSummary adapted = found == null ? null : found.adaptTo(command);
+                            summary = adapted == null ? summary : adapted;
+                            mergeOnThread();
+                        }));
+            } else {
+                isSearch = true;
+                summaries.beginSearch(command);
+                mergeOnThread();
+            }
+        }
+
+        private void loadMissingBlocks() {
+            if (plan.isAbandoned() || tasks.isStopped() || ++roundCount > MAX_LOAD_ROUND_COUNT) {
+                mergeOnThread();
+                return;
+            }
+            for (BlockAddress block : plan.getMissingBlocks()) {
+                heldBytes += block.length();
+                loadedBlockBytes += block.length();
+                pendingBlockCount++;
+            }
+            loadingReadCount++;
+            loads.loadBlocks(plan.getMissingBlocks(), this);
+        }
+
+        @Override
+        public void onLoaded(BlockAddress block, byte @Nullable [] stored) {
+            if (stored == null) {
+                hasFailedLoad = true;
+            } else {
+                loadedBlocks.put(block, stored);
+            }
+            if (--pendingBlockCount > 0) {
+                return;
+            }
+            loadingReadCount--;
+            if (hasFailedLoad) {
+                // A blocking read retries sector by sector, and reports a block as damaged only if the merge needs it.
+                mergeOnThread();
+            } else {
+                mergeOnLoop();
+            }
+        }
+
+        private void mergeOnLoop() {
+            PartitionReader reader = loopReader;
+            ReadResult result;
+            plan.begin(loadedBlocks, computeLoadLimitBytes(heldBytes));
+            try {
+                result = merge(reader);
+            } catch (DamagedBlockException e) {
+                finish(reader, null, e);
+                return;
+            } finally {
+                replaceGrownReader();
+            }
+            if (result == null) {
+                loadMissingBlocks();
+            } else {
+                finish(reader, result, null);
+            }
+        }
+
+        private void mergeOnThread() {
+            releaseBlocks();
+            var reader = new PartitionReader(null, limits);
+            onCompletion(threads.runMerge(() -> requireNonNull(merge(reader))), (result, failure) -> {
+                blockCount += reader.getBlockCount();
+                finish(reader, result, failure);
+            });
+        }
+
+        private @Nullable ReadResult merge(PartitionReader reader) {
+            return reader.read(command, memtables, files, skipsWholePartition, summary);
+        }
+
+        private void releaseBlocks() {
+            loadedBlocks.clear();
+            loadedBlockBytes -= heldBytes;
+            heldBytes = 0;
+        }
+
+        private void finish(PartitionReader reader, @Nullable ReadResult result, @Nullable Throwable failure) {
+            releaseBlocks();
+            if (failure == null) {
+                evictRowsOlderThanSummary(reader, command.key());
+            }
+            if (isSearch) {
+                cache.getSummaries().finishSearch(command.key(), failure == null ? reader.takeSummary() : null);
+            }
+            if (failure == null && catalog.isCurrent(view) && memtableVersion.equals(getMemtableVersion())) {
+                fillCache(reader, command.key());
+            }
+            endWaiting(files);
+            reportOutcome(result, failure, callback);
+        }
     }
 
     private boolean checkDiskCapacity(ReadCallback callback) {
@@ -308,63 +403,39 @@ public final class ReadService {
         return false;
     }
 
-    /**
-     * @param start read waits for it, with the files as they are now
-     * @param finisher runs on the loop before callback, and is told whether read succeeded
-     */
-    private void runOnReadThread(
-            CompletableFuture<?> start,
-            List<LiveFile> files,
-            Function<View, ReadResult> read,
-            BiConsumer<View, Boolean> finisher,
-            ReadCallback callback) {
+    /** Counts a read that outlives the current task, keeps its files open until {@link #endWaiting}, and returns them. */
+    private List<LiveFile> beginWaiting(List<LiveFile> files) {
         pendingDiskReadCount++;
-        View view = catalog.getView();
-        catalog.pin(files);
-        Reservation reservation = tasks.getLoop().getMemory().createReservation(MemoryPool.SCRATCH);
-        tasks.getLoop()
-                .requireSuccess(start.thenCompose(_ ->
-                                runWithin(reservation, () -> read.apply(view), getNowNanos() + MEMORY_TIMEOUT_NANOS))
-                        .handle((result, failure) -> {
-                            pendingDiskReadCount--;
-                            finisher.accept(view, failure == null);
-                            catalog.unpin(files);
-                            reservation.release();
-                            if (failure == null) {
-                                callback.onResult(result);
-                            } else if (Futures.unwrap(failure) instanceof StorageException refusal) {
-                                callback.onFailure(refusal);
-                            } else if (Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
-                                failRead(damagedBlock, callback);
-                            } else {
-                                throw new IllegalStateException("a read failed on its thread", failure);
-                            }
-                            return result;
-                        }));
+        return catalog.pin(files);
     }
 
-    /** Runs read on a read thread, and again with a larger reservation for as long as it exceeds that. */
-    private CompletableFuture<ReadResult> runWithin(
-            Reservation reservation, Supplier<ReadResult> read, long deadlineNanos) {
-        long reservedBytes = reservation.getByteCount();
-        return tasks.runNow(WorkClass.READ, () -> ReadAllowance.callWithin(reservedBytes, read))
-                .exceptionallyCompose(failure -> {
-                    if (!(Futures.unwrap(failure) instanceof ReadAllowance.ExceededException exceeded)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    long neededBytes = exceeded.getSuggestedBytes();
-                    return tasks.getLoop()
-                            .reserveWithin(reservation, neededBytes, deadlineNanos - getNowNanos())
-                            .thenCompose(isReserved -> isReserved
-                                    ? runWithin(reservation, read, deadlineNanos)
-                                    : CompletableFuture.failedFuture(new StorageException(
-                                            StorageException.Reason.OVERLOADED,
-                                            "no memory for a read of " + neededBytes + " bytes")));
-                });
+    private void endWaiting(List<LiveFile> files) {
+        pendingDiskReadCount--;
+        catalog.unpin(files);
     }
 
-    private long getNowNanos() {
-        return tasks.getLoop().getClock().getMonotonicNanos();
+    /** Returns whether a read waits for the block loader. */
+    public boolean isLoading() {
+        return loadingReadCount > 0;
+    }
+
+    private <T> void onCompletion(CompletableFuture<T> merge, BiConsumer<@Nullable T, @Nullable Throwable> handler) {
+        tasks.getLoop().requireSuccess(merge.handle((result, failure) -> {
+            handler.accept(result, failure);
+            return result;
+        }));
+    }
+
+    private void reportOutcome(@Nullable ReadResult result, @Nullable Throwable failure, ReadCallback callback) {
+        if (failure == null) {
+            callback.onResult(requireNonNull(result));
+        } else if (Futures.unwrap(failure) instanceof StorageException refusal) {
+            callback.onFailure(refusal);
+        } else if (Futures.unwrap(failure) instanceof DamagedBlockException damagedBlock) {
+            failRead(damagedBlock, callback);
+        } else {
+            throw new IllegalStateException("a read failed on its thread", failure);
+        }
     }
 
     private void failRead(DamagedBlockException damagedBlock, ReadCallback callback) {
@@ -389,7 +460,6 @@ public final class ReadService {
     }
 
     public long getBlockCount() {
-        blockCount += loopReader.takeBlockCount();
-        return blockCount;
+        return blockCount + loopReader.getBlockCount();
     }
 }

@@ -187,7 +187,7 @@ final class WidePartitionCache {
 
     private void addSize(long byteCount) {
         sizeBytes += byteCount;
-        while (sizeBytes > limits.wideCacheBytes()) {
+        while (sizeBytes > limits.cacheBudget().getMaxWidePartitionBytes()) {
             sizeBytes -= entries.pollFirstEntry().getValue().getSizeBytes();
         }
     }

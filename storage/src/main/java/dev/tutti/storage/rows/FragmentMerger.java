@@ -11,7 +11,7 @@ import dev.tutti.core.data.RowFragments;
 import dev.tutti.core.data.RowListWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,7 @@ final class FragmentMerger implements FragmentSource {
     }
 
     private final @Nullable RowFragments boundaries;
-    private final IntConsumer fragmentListener;
+    private final IntPredicate fragmentListener;
     private final ByteWriter output = new ByteWriter();
     private final RowListWriter writer = new RowListWriter(output);
     private final AtomRun run = new AtomRun();
@@ -85,9 +85,10 @@ final class FragmentMerger implements FragmentSource {
 
     /**
      * @param boundaries if null, a fragment of the result ends where one of a source does, which is cheaper
-     * @param fragmentListener receives the size of each fragment that is taken from a source, and may throw
+     * @param fragmentListener receives the size of each fragment that is taken from a source, and returns false to end
+     *     that source
      */
-    FragmentMerger(@Nullable RowFragments boundaries, IntConsumer fragmentListener) {
+    FragmentMerger(@Nullable RowFragments boundaries, IntPredicate fragmentListener) {
         this.boundaries = boundaries;
         this.fragmentListener = fragmentListener;
     }
@@ -273,8 +274,10 @@ final class FragmentMerger implements FragmentSource {
         } else if (source.isPaused()) {
             pausedInput = input;
             pausedEntry = source.getRow();
+        } else if (!fragmentListener.test(source.getRow().rowLength())) {
+            input.isExhausted = true;
+            activeInputs.remove(input);
         } else {
-            fragmentListener.accept(source.getRow().rowLength());
             input.beginEntry();
             if (mayPause && droppedBytes >= source.getRow().rowLength() && !isPaused()) {
                 pausedEntry = source.getRow();

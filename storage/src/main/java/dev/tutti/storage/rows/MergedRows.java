@@ -7,7 +7,7 @@ import dev.tutti.core.data.RowFragments;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowMerger;
 import java.util.Arrays;
-import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +39,16 @@ public final class MergedRows implements RowIterator, FragmentSource {
     /** Splits rows as {@link RowFragments} does, wherever the sources have split them. */
     public MergedRows(int minFragmentBytes) {
         boundaries = new RowFragments(minFragmentBytes);
-        fragmentMerger = new FragmentMerger(boundaries, _ -> {});
+        fragmentMerger = new FragmentMerger(boundaries, _ -> true);
     }
 
     /**
      * Splits rows only where the sources do, for reads.
      *
-     * @param fragmentListener receives the size of each further fragment that a source supplies of a row, and may throw
+     * @param fragmentListener receives the size of each further fragment that a source supplies of a row, and
+     *     returns false to end that source
      */
-    public MergedRows(IntConsumer fragmentListener) {
+    public MergedRows(IntPredicate fragmentListener) {
         boundaries = null;
         fragmentMerger = new FragmentMerger(null, fragmentListener);
     }

@@ -23,6 +23,7 @@ public final class SimulatedDisk {
     private @Nullable SimulatedFileSystem mountedFileSystem;
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private double cacheMissProbability = 0.1;
+    private double blockLoadFailureProbability = 0.05;
     /** Stands for the inode numbers and birth times of all files. */
     private long copyId = 1;
 
@@ -77,6 +78,11 @@ public final class SimulatedDisk {
     /** Sets the probability that {@link dev.tutti.core.runtime.FileHandle#tryRead} returns false. */
     public void setCacheMissProbability(double cacheMissProbability) {
         this.cacheMissProbability = cacheMissProbability;
+    }
+
+    /** Sets the probability that a read of a {@link dev.tutti.core.runtime.BlockLoader} fails although the disk is intact. */
+    public void setBlockLoadFailureProbability(double blockLoadFailureProbability) {
+        this.blockLoadFailureProbability = blockLoadFailureProbability;
     }
 
     /** Sets what {@link FileSystem#getSectorBytes} reports. */
@@ -200,6 +206,10 @@ public final class SimulatedDisk {
 
     boolean drawCacheMiss() {
         return random.nextDouble() < cacheMissProbability;
+    }
+
+    boolean drawBlockLoadFailure() {
+        return random.nextDouble() < blockLoadFailureProbability;
     }
 
     boolean consumeSyncFailure() {

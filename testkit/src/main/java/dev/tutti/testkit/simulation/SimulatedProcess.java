@@ -92,6 +92,10 @@ public final class SimulatedProcess {
         diskStallEndNanos = simulation.getNowNanos() + durationNanos;
     }
 
+    SimulatedDisk getDisk() {
+        return machine.getDisk();
+    }
+
     long getDiskStallEndNanos() {
         return diskStallEndNanos;
     }
