@@ -2,6 +2,7 @@ package dev.tutti.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.config.NodeOptions;
@@ -24,8 +25,8 @@ import org.slf4j.LoggerFactory;
 /** A data directory, locked against every other node until it is closed or the process ends. */
 final class DataDirectory implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-    private static final int FORMAT_VERSION = 2;
-    private static final Pattern LAYOUT = Pattern.compile("format_version=([12])\nshards=([1-9]\\d{0,2})\n");
+    private static final FormatVersion FORMAT = FormatVersion.DATA_DIRECTORY;
+    private static final Pattern LAYOUT = Pattern.compile("format_version=([1-9]\\d{0,2})\nshards=([1-9]\\d{0,2})\n");
 
     /** Closing any descriptor of a file releases a process's POSIX lock, so the process must not open it twice. */
     private static final Set<Path> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -90,21 +91,21 @@ final class DataDirectory implements Closeable {
             writeLayout(file, options.getEffectiveShardCount());
         }
         Matcher layout = LAYOUT.matcher(new String(fileSystem.readAllBytes(file), UTF_8));
-        if (!layout.matches()) {
+        if (!layout.matches() || !FORMAT.isReadable(Integer.parseInt(layout.group(1)))) {
             throw new ConfigurationException(file + " is damaged or was written by another release; this one reads only"
-                    + " format_version=1 to " + FORMAT_VERSION);
+                    + " format_version=" + FORMAT.getOldest() + " to " + FORMAT.getCurrent());
         }
         int recordedCount = Integer.parseInt(layout.group(2));
         int shardCount = configuredCount > 0 ? configuredCount : recordedCount;
         // Storage changes the rest as it opens. From here on, an earlier release refuses the directory.
-        if (shardCount != recordedCount || Integer.parseInt(layout.group(1)) < FORMAT_VERSION) {
+        if (shardCount != recordedCount || Integer.parseInt(layout.group(1)) < FORMAT.getCurrent()) {
             writeLayout(file, shardCount);
         }
         return shardCount;
     }
 
     private void writeLayout(Path file, int shardCount) throws IOException {
-        String layout = "format_version=" + FORMAT_VERSION + "\nshards=" + shardCount + "\n";
+        String layout = "format_version=" + FORMAT.getCurrent() + "\nshards=" + shardCount + "\n";
         fileSystem.replaceAtomically(file, layout.getBytes(UTF_8));
     }
 

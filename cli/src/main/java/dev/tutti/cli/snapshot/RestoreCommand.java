@@ -3,6 +3,7 @@ package dev.tutti.cli.snapshot;
 import dev.tutti.cli.admin.Statuses;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.Quantities;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.replication.snapshot.PartFloors;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -115,7 +116,7 @@ public final class RestoreCommand extends TransferCommand {
     }
 
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {
-        if (SnapshotManifest.readFormatVersion(file) == PageManifest.FORMAT_VERSION) {
+        if (SnapshotManifest.readFormatVersion(file) == FormatVersion.SNAPSHOT.getOldest()) {
             PageManifest pages = SnapshotManifest.decode(file, PageManifest.class);
             pages.requireKnownTables(file);
             return new Snapshot(

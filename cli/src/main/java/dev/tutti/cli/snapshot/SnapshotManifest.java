@@ -3,6 +3,7 @@ package dev.tutti.cli.snapshot;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
 import dev.tutti.replication.snapshot.SnapshotProtocol.KeyspaceRanges;
@@ -38,7 +39,7 @@ record SnapshotManifest(
         boolean savesRoles,
         Source source,
         List<Part> parts) {
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = FormatVersion.SNAPSHOT.getCurrent();
 
     private static final String PARTIAL_PREFIX = "manifest";
     private static final String PARTIAL_SUFFIX = ".partial";

@@ -1,6 +1,7 @@
 package dev.tutti.cluster.log;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.DiskFullException;
 import dev.tutti.core.runtime.EventLoop;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class DurableFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(DurableFile.class);
-    private static final MirroredFormat FORMAT = new MirroredFormat(1);
+    private static final MirroredFormat FORMAT = new MirroredFormat(FormatVersion.CLUSTER_FILE);
     private static final long DISK_FULL_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** @param content null if the file is absent or both copies are damaged */

@@ -3,6 +3,7 @@ package dev.tutti.cluster.marker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.runtime.FileHandle;
 import dev.tutti.core.runtime.FileSystem;
 import java.io.Closeable;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * entry identifies the format and the kernel's boot.
  */
 public final class DiskMarker implements Closeable {
-    private static final long FORMAT_VERSION = 1;
     private static final int SLOT_BYTES = 2 * Long.BYTES;
     private static final int INITIAL_FILE_BYTES = 4096;
     private static final String ROLLBACK_SLOT = "rollback";
@@ -81,7 +81,7 @@ public final class DiskMarker implements Closeable {
             var content = new byte[Math.toIntExact(handle.getSize())];
             handle.read(0, content, 0, content.length);
             marker.loadSlots(content);
-            long origin = computeNameHash(FORMAT_VERSION + "/" + kernelBootId);
+            long origin = computeNameHash(FormatVersion.DISK_MARKER.getCurrent() + "/" + kernelBootId);
             if (!marker.getSlot("origin").hasValue(origin)) {
                 marker.eraseFrom(0);
                 marker.getSlot("origin").setValue(origin);

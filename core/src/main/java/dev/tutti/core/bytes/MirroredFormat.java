@@ -18,6 +18,10 @@ public record MirroredFormat(int minVersion, int version) {
         this(version, version);
     }
 
+    public MirroredFormat(FormatVersion format) {
+        this(format.getOldest(), format.getCurrent());
+    }
+
     public byte[] encode(byte[] content) {
         var output = new ByteWriter(2 * (HEADER_BYTES + content.length))
                 .writeInt(0)

@@ -167,13 +167,6 @@ public record Manifest(
         return new Manifest(layout, checkpoint, List.of(), List.of(), 0, null, 0);
     }
 
-    /** Returns this manifest of format version 1, continuing in the shared log of newLayout at logPosition. */
-    public Manifest joinSharedLog(Layout newLayout, long logPosition) {
-        var ownLog = new Version1Log(layout, checkpoint.logPosition());
-        var newCheckpoint = new Checkpoint(logPosition, checkpoint.state(), ownLog);
-        return new Manifest(newLayout, newCheckpoint, files, discards, discardSequence, damage, generation);
-    }
-
     public Manifest withCheckpoint(Checkpoint newCheckpoint) {
         return new Manifest(layout, newCheckpoint, files, discards, discardSequence, damage, generation);
     }

@@ -1,6 +1,7 @@
 package dev.tutti.storage.catalog;
 
 import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.SalvagingReader;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record ManifestFile(FileSystem fileSystem, Path directory) {
     public static final String NAME = "manifest";
 
-    private static final MirroredFormat FORMAT = new MirroredFormat(1, 2);
+    private static final MirroredFormat FORMAT = new MirroredFormat(FormatVersion.SHARD_MANIFEST);
 
     public static ManifestFile ofShard(FileSystem fileSystem, Path dataDirectory, int shard) {
         return new ManifestFile(fileSystem, dataDirectory.resolve("shard" + shard));

@@ -32,11 +32,11 @@ import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
 import dev.tutti.storage.file.TableSizes;
-import dev.tutti.storage.log.LogLayout;
 import dev.tutti.storage.log.LogRecord;
 import dev.tutti.storage.log.NodeLog;
 import dev.tutti.storage.log.ShardLog;
 import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.migration.Version1Migration;
 import dev.tutti.storage.read.ExportService;
 import dev.tutti.storage.read.ReadService;
 import dev.tutti.storage.read.ScanService;
@@ -126,8 +126,9 @@ public final class LsmEngine implements StorageEngine {
         planner = new CompactionPlanner(
                 tasks, catalog, compactor, settings, space, manifestFile.directory(), scans::collectPinnedIds);
         log.setFailureListener(this::stopAfterFailure);
-        if (recovered.manifest().checkpoint().version1Log() != null) {
-            retireVersion1Log(manifestFile);
+        if (Version1Migration.needsOwnLog(recovered.manifest())) {
+            tasks.requireSuccess(
+                    flush().thenRun(() -> tasks.runCleanup(() -> Version1Migration.deleteOwnLog(manifestFile))));
         }
         runMaintenance();
     }
@@ -135,11 +136,6 @@ public final class LsmEngine implements StorageEngine {
     /** Returns the ranges with atoms that are in no view yet, and that a tombstone may shadow. */
     private BitSet getRangesWithHiddenAtoms() {
         return hasUnreadableFiles() ? KeySelection.createAllRanges(settings.rangeCount()) : ingests.getStagedRanges();
-    }
-
-    private void retireVersion1Log(ManifestFile manifestFile) {
-        tasks.requireSuccess(flush().thenRun(() ->
-                tasks.runCleanup(() -> LogLayout.deleteSegments(manifestFile.fileSystem(), manifestFile.directory()))));
     }
 
     private void runMaintenance() {

@@ -18,6 +18,7 @@ import dev.tutti.storage.log.LogLayout;
 import dev.tutti.storage.log.LogRecord;
 import dev.tutti.storage.log.LogRecovery;
 import dev.tutti.storage.memtable.Memtable;
+import dev.tutti.storage.migration.Version1Migration;
 import dev.tutti.storage.rows.KeySelection;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -100,22 +101,15 @@ final class ShardRecovery {
         manifest = openFiles(stored, store, files);
         Manifest.Checkpoint checkpoint = stored.checkpoint();
         state.putAll(checkpoint.state());
-        Manifest.Version1Log version1Log = checkpoint.version1Log();
-        if (version1Log != null) {
-            replayLog(version1Log.layout(), version1Log.logPosition());
+        Version1Migration.replayOwnLog(stored, manifestFile, this::applyRecord).ifPresent(logs::add);
+        if (stored.layout().isLogShared()) {
+            var log = new LogRecovery(fileSystem, stored.layout().locateLog(logDirectory));
+            logs.add(log);
+            log.replay(
+                    checkpoint.logPosition(),
+                    stored.layout().isLogCreated(),
+                    payload -> FramePayload.readSections(payload, shard, this::applyRecord));
         }
-        replayLog(stored.layout(), checkpoint.logPosition());
-    }
-
-    private void replayLog(Manifest.Layout layout, long position) throws IOException {
-        var log = new LogRecovery(fileSystem, layout.locateLog(layout.isLogShared() ? logDirectory : directory));
-        logs.add(log);
-        log.replay(
-                position,
-                layout.isLogCreated(),
-                layout.isLogShared()
-                        ? payload -> FramePayload.readSections(payload, shard, this::applyRecord)
-                        : payload -> FramePayload.readRecords(payload, this::applyRecord));
     }
 
     private void applyRecord(LogRecord record) {
@@ -156,9 +150,7 @@ final class ShardRecovery {
         if (findSharedLayout().isPresent() && getEndPosition() < endPosition) {
             result = addDamage(result, true, "log is corrupt from position " + getEndPosition() + " to " + endPosition);
         }
-        if (!result.layout().isLogShared()) {
-            result = result.joinSharedLog(layout, endPosition);
-        }
+        result = Version1Migration.joinSharedLog(result, layout, endPosition);
         for (Path path : corruptPaths) {
             fileSystem.rename(path, QuarantinedFiles.findUnusedPath(fileSystem, path));
             fileSystem.syncDirectory(directory);
@@ -213,8 +205,8 @@ final class ShardRecovery {
             log.rewriteLastFrame();
         }
         deleteUnlistedFiles(result);
-        if (result.checkpoint().version1Log() == null) {
-            LogLayout.deleteSegments(fileSystem, directory);
+        if (!Version1Migration.needsOwnLog(result)) {
+            Version1Migration.deleteOwnLog(manifestFile);
         }
         return new Result(
                 shard, manifestFile, result, Objects.requireNonNull(store), files, memtable, state, endPosition);

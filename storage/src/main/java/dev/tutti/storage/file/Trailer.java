@@ -3,6 +3,7 @@ package dev.tutti.storage.file;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.bytes.UnsupportedFormatException;
 import dev.tutti.core.runtime.FileHandle;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Trailer(@Nullable UUID uniqueId, int rootLength, int summaryLength) {
     private static final int MAGIC = 0x54535354;
-    private static final int VERSION = 2;
+    private static final int VERSION = FormatVersion.SORTED_FILE.getCurrent();
     private static final int COMMON_BYTES = 4 * Integer.BYTES;
     private static final int VERSION_1_STORED_BYTES = BlockCodec.HEADER_BYTES + COMMON_BYTES;
     private static final int STORED_BYTES = VERSION_1_STORED_BYTES + 2 * Long.BYTES;
@@ -49,7 +50,7 @@ record Trailer(@Nullable UUID uniqueId, int rootLength, int summaryLength) {
         UUID uniqueId = isVersion1 ? null : new UUID(input.readLong(), input.readLong());
         int magic = input.readInt();
         int version = input.readInt();
-        if (magic != MAGIC || (version != VERSION && !isVersion1)) {
+        if (magic != MAGIC || !FormatVersion.SORTED_FILE.isReadable(version)) {
             throw new UnsupportedFormatException(path, version, VERSION);
         }
         return new Trailer(uniqueId, input.readInt(), input.readInt());

@@ -1,6 +1,7 @@
 package dev.tutti.storage.snapshot;
 
 import dev.tutti.core.bytes.Cbor;
+import dev.tutti.core.bytes.FormatVersion;
 import dev.tutti.core.bytes.MalformedDataException;
 import dev.tutti.core.bytes.MirroredFormat;
 import dev.tutti.core.runtime.FileSystem;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SavedView(
         Manifest manifest, List<String> fileNames, @Nullable String name) {
-    private static final MirroredFormat FORMAT = new MirroredFormat(1);
+    private static final MirroredFormat FORMAT = new MirroredFormat(FormatVersion.SNAPSHOT_PART);
     private static final Pattern NAME_WITH_UNIQUE_ID =
             Pattern.compile(".*(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})\\.sst");
 
