@@ -65,8 +65,10 @@ final class TableCql {
                         .collect(Collectors.joining(", ", "CLUSTERING ORDER BY (", ")"));
     }
 
-    /** @param name the table's qualified name */
-    /** @param using the USING clause of an INSERT or UPDATE with its leading space, or the empty string */
+    /**
+     * @param name the table's qualified name
+     * @param using the USING clause of an INSERT or UPDATE with its leading space, or the empty string
+     */
     String formatWrite(WriteKind kind, String name, String using) {
         String update = "UPDATE " + name + using + " SET ";
         List<String> inserted = listInsertedColumns();
