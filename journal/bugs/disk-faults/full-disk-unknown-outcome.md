@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator forgot a full disk after a second, and sent clients' writes to learn whether it had space again.
 
-**Fix.** `FullDiskMonitor` asks the replica instead, five times a second while it is full, from protocol version 4.
+**Fix.** `FullDiskMonitor` (now part of `PeerHealth`) asks the replica instead, five times a second while it is full, from protocol version 4.
 
 **What remains.** The writes by which a shard first learns of a full disk still get `WriteFailure`. That is their true outcome: a disk can fill while
 a write is on its way, and the other replicas then store it.
