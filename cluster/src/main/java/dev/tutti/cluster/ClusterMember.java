@@ -114,7 +114,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 context,
                 fetcher,
                 startup.evidence(),
-                settings.seeds(),
+                settings,
                 startup.storedVote().isDamaged());
         acceptor = new Acceptor(
                 context,
@@ -236,7 +236,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     private CompletableFuture<ClusterMember> startProtocols(StartupListener listener) {
-        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard, removals);
+        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard, removals, broadcaster);
         MemberReporter.start(context, proposer, removals, dataLosses);
         Activator.start(context, proposer, livenessTable);
         DepartureCompleter.start(context, proposer);
@@ -427,7 +427,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public CompletableFuture<ClusterMetadata> recoverMetadata() {
-        return Futures.callOn(context.loop(), maintenance::forceNewAcceptors);
+        return Futures.callOn(context.loop(), () -> maintenance.forceNewAcceptors().thenApply(metadata -> {
+            // The lost members will never answer a node that has become the sole acceptor.
+            soleAcceptorGuard.trustEpoch();
+            return metadata;
+        }));
     }
 
     @Override

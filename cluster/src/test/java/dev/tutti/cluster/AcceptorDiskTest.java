@@ -93,8 +93,14 @@ class AcceptorDiskTest {
         cluster = TestCluster.start(2);
         Node damaged = cluster.get(0);
         Node stale = cluster.get(1);
+        damaged.propose(createKeyspace("films", 1));
+        List<Node> joiners = List.of(cluster.addNode("rack1").start(), cluster.addNode("rack2"));
+        joiners.getFirst().getService();
         stale.machine.losePower();
-        List<Node> joiners = addAcceptors();
+        assertThat(stale.getMetadata().getAcceptorIds()).containsExactly(damaged.getId());
+        startNodes(List.of(joiners.getLast()));
+        cluster.waitUntil(TIMEOUT, () -> damaged.getMetadata().getAcceptorIds().size() == 3);
+        cluster.runForSeconds(5);
         damaged.propose(createKeyspace("music", 1));
         stopAllNodes();
         damageFiles(damaged, damagedFiles.split(" ", -1));

@@ -43,36 +43,4 @@ class ClusterKnownIssuesTest {
                 .isDone();
     }
 
-    @Test
-    @ExpectedFailure("confirmation of the old epoch")
-    void confirmsNoEpochFromImageOfSoleSeedThatWasAlone() {
-        requireNoConfirmationOfImage(1);
-    }
-
-    @Test
-    @ExpectedFailure("confirmation of the old epoch")
-    void confirmsNoEpochFromImageOfTwoNodesBesideStalePeer() {
-        requireNoConfirmationOfImage(2);
-    }
-
-    private static void requireNoConfirmationOfImage(int initialNodeCount) {
-        TestCluster grown = TestCluster.start(initialNodeCount);
-        List<Node> seeds = List.copyOf(grown.nodes);
-        Node restored = seeds.getFirst();
-        seeds.stream().skip(1).forEach(node -> node.machine.losePower());
-        var image = restored.machine.getDisk().createImage();
-        grown.addNode("rack1").start();
-        grown.addNode("rack2").start();
-        grown.runForSeconds(60);
-        assertThat(restored.getMetadata().getAcceptorIds()).hasSize(3);
-
-        grown.nodes.forEach(node -> node.machine.losePower());
-        restored.machine.getDisk().restore(image);
-        seeds.forEach(node -> node.start(TestCluster.getAddresses(seeds), null));
-
-        long epoch = restored.getMetadata().getEpoch();
-        assertThat(grown.simulation.await(restored.getService().confirmLatestEpoch(epoch)))
-                .as("confirmation of the old epoch")
-                .isFalse();
-    }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.admission;
 
+import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
 import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
@@ -34,6 +35,7 @@ public final class AdmissionService {
     private final Acceptor acceptor;
     private final SoleAcceptorGuard guard;
     private final RemovalGuard removals;
+    private final AdmissionBarrier barrier;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
     private AdmissionService(
@@ -41,12 +43,14 @@ public final class AdmissionService {
             Proposer proposer,
             Acceptor acceptor,
             SoleAcceptorGuard guard,
-            RemovalGuard removals) {
+            RemovalGuard removals,
+            EpochBroadcaster broadcaster) {
         this.context = context;
         this.proposer = proposer;
         this.acceptor = acceptor;
         this.guard = guard;
         this.removals = removals;
+        barrier = new AdmissionBarrier(context, broadcaster);
     }
 
     public static void register(
@@ -54,8 +58,9 @@ public final class AdmissionService {
             Proposer proposer,
             Acceptor acceptor,
             SoleAcceptorGuard guard,
-            RemovalGuard removals) {
-        var service = new AdmissionService(context, proposer, acceptor, guard, removals);
+            RemovalGuard removals,
+            EpochBroadcaster broadcaster) {
+        var service = new AdmissionService(context, proposer, acceptor, guard, removals, broadcaster);
         context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
     }
 
@@ -67,24 +72,28 @@ public final class AdmissionService {
             return refuse("it belongs to clusterName=" + identity.name() + " in dataCenter=" + identity.dataCenter()
                     + ", not to clusterName=" + request.clusterName() + " in dataCenter=" + request.dataCenter());
         }
+        boolean isMember = metadata.getNodeByDiskId(request.candidate().diskId()) != null;
+        // Another disk at a member's address says nothing of the epochs that the member has held.
+        if (isMember
+                || (request.formerClusterId() == null
+                        && request.replacedAddress() == null
+                        && metadata.getNodeByAddress(request.candidate().address()) == null)) {
+            guard.recordAnswer(request.candidate().address());
+        }
         if (request.formerClusterId() != null) {
-            if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {
-                guard.recordAnswer(request.candidate().address());
-            }
             return supplyLostMetadata(request.candidate().diskId());
         }
-        if (metadata.getNodeByDiskId(request.candidate().diskId()) != null) {
-            return CompletableFuture.completedFuture(createAdmission());
+        if (isMember) {
+            return createResponse(request.candidate(), CompletableFuture.completedFuture(metadata));
         }
         if (request.replacedAddress() == null) {
-            guard.recordAnswer(request.candidate().address());
             return proposeJoin(request.candidate());
         }
         NodeInfo replaced = metadata.getNodeByAddress(request.replacedAddress());
         if (replaced == null) {
             return refuseUnknownAddress(request.replacedAddress());
         }
-        return createResponse(confirmCandidate(request.candidate())
+        return createResponse(request.candidate(), confirmCandidate(request.candidate())
                 .thenCompose(_ -> removals.proposeReplacement(
                         replaced,
                         request.candidate(),
@@ -121,7 +130,8 @@ public final class AdmissionService {
 
     private CompletableFuture<AdmissionResponse> proposeJoin(Candidate candidate) {
         int firstNodeId = context.getMetadata().getCheckpoint().topology().nextNodeId();
-        return createResponse(confirmCandidate(candidate)
+        return createResponse(candidate, confirmCandidate(candidate)
+                .thenCompose(_ -> requireReachablePeer(candidate))
                 .thenCompose(_ -> waitForBatch())
                 .thenCompose(_ -> proposer.propose(
                         new RingChange.Join(candidate),
@@ -178,8 +188,19 @@ public final class AdmissionService {
                                 "diskId=" + candidate.diskId() + " no longer waits at address=" + candidate.address()));
     }
 
-    private CompletableFuture<AdmissionResponse> createResponse(CompletableFuture<ClusterMetadata> proposal) {
-        return proposal.handle(
+    /** An empty disk at a member's address is refused by the proposal, which names the remedy. */
+    private CompletableFuture<Void> requireReachablePeer(Candidate candidate) {
+        return context.getMetadata().getNodeByAddress(candidate.address()) == null
+                ? barrier.requireReachablePeer()
+                : CompletableFuture.completedFuture(null);
+    }
+
+    private CompletableFuture<AdmissionResponse> createResponse(
+            Candidate candidate, CompletableFuture<ClusterMetadata> proposal) {
+        return proposal.thenCompose(metadata -> Optional.ofNullable(metadata.getNodeByDiskId(candidate.diskId()))
+                        .map(barrier::requireStoredAdmission)
+                        .orElseGet(() -> MemberContext.refuse("the node has departed since its admission")))
+                .handle(
                 (_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
     }
 

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.log;
 
+import java.util.Collections;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
@@ -24,6 +25,7 @@ public final class EpochBroadcaster {
     static final double MEMBER_WAIT_INTERVALS = 1.5;
 
     private static final int FAN_OUT = 10;
+    private static final int MAX_SAMPLED_NODE_COUNT = 3;
     private static final double TIMEOUT_INTERVALS = 4;
     /** The share of its time that a node gives to its subtree, so that a partial result still arrives in time. */
     private static final double SUBTREE_TIMEOUT_SHARE = 0.7;
@@ -112,6 +114,21 @@ public final class EpochBroadcaster {
         return broadcast.isDone()
                 ? broadcast
                 : CompletableFuture.anyOf(broadcast, context.loop().delay(context.toNanos(MEMBER_WAIT_INTERVALS)));
+    }
+
+    /** Completes with true once one of a few random live nodes of nodeIds holds the epoch durably, or else with false. */
+    public CompletableFuture<Boolean> announceToAny(List<Integer> nodeIds, long epoch) {
+        var liveIds = new ArrayList<>(nodeIds.stream().filter(isAlive::test).toList());
+        Collections.shuffle(liveIds, context.loop().getRandom());
+        var result = new CompletableFuture<Boolean>();
+        context.loop()
+                .requireSuccess(Futures.collect(liveIds.stream()
+                                .limit(MAX_SAMPLED_NODE_COUNT)
+                                .map(nodeId -> announceToGroup(epoch, List.of(nodeId), computeDeadlineNanos())
+                                        .thenApply(holderIds -> holderIds.contains(nodeId) && result.complete(true)))
+                                .toList())
+                        .thenRun(() -> result.complete(false)));
+        return result;
     }
 
     /** Completes with the members that have confirmed the epoch in answer to this call. Never fails. */

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -15,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds evidence of a later epoch for a restarted node that is the only acceptor of its own, and so has no other
- * acceptor to ask. Confined to the control loop.
+ * acceptor to ask. It asks every member instead, since only they can have stored such an epoch or admitted a node that
+ * has. Confined to the control loop.
  */
 public final class SoleAcceptorGuard {
     private static final Logger LOGGER = LoggerFactory.getLogger(SoleAcceptorGuard.class);
@@ -24,6 +26,7 @@ public final class SoleAcceptorGuard {
     private final EpochFetcher fetcher;
     private final EpochEvidence evidence;
     private final List<String> seeds;
+    private final boolean trustsTimedDiskProofs;
     private final Set<String> askedAddresses = new HashSet<>();
     private final Set<String> answeredAddresses = new HashSet<>();
     private boolean isVoteDamaged;
@@ -33,12 +36,13 @@ public final class SoleAcceptorGuard {
             MemberContext context,
             EpochFetcher fetcher,
             EpochEvidence evidence,
-            List<String> seeds,
+            ClusterSettings settings,
             boolean isVoteDamaged) {
         this.context = context;
         this.fetcher = fetcher;
         this.evidence = evidence;
-        this.seeds = seeds.stream().distinct().toList();
+        seeds = settings.seeds().stream().distinct().toList();
+        trustsTimedDiskProofs = settings.trustsTimedDiskProofs();
         this.isVoteDamaged = isVoteDamaged;
         answeredAddresses.add(context.rpc().getLocalEndpoint().address());
     }
@@ -60,7 +64,7 @@ public final class SoleAcceptorGuard {
     }
 
     /** The operator's override. */
-    void trustEpoch() {
+    public void trustEpoch() {
         recordConfirmation();
         evidence.clearMarkedEpoch();
     }
@@ -75,8 +79,8 @@ public final class SoleAcceptorGuard {
             if (!cause.equals(loggedCause)) {
                 loggedCause = cause;
                 LOGGER.warn(
-                        "epoch={} may be obsolete, because {}. Start the other nodes, or run `tutti trust-disk` if"
-                                + " none has a later epoch",
+                        "epoch={} may be obsolete, because {}. Start the other nodes, or run"
+                                + " `tutti trust-disk --not-restored` if this disk was not restored from a copy",
                         context.getMetadata().getEpoch(),
                         cause);
             }
@@ -109,8 +113,10 @@ public final class SoleAcceptorGuard {
             return Optional.of("the seeds " + unknownSeeds + " are not members in it and have not answered");
         }
         List<String> unresponsivePeers = listUnanswered(streamPeerAddresses());
-        return isVoteDamaged && !unresponsivePeers.isEmpty()
-                ? Optional.of("the vote file is damaged and the members " + unresponsivePeers + " have not answered")
+        boolean isRebooted = evidence.isRebootUnconfirmed() && !trustsTimedDiskProofs;
+        return (isVoteDamaged || isRebooted) && !unresponsivePeers.isEmpty()
+                ? Optional.of((isVoteDamaged ? "the vote file is damaged" : "the machine has rebooted")
+                        + " and the members " + unresponsivePeers + " have not answered")
                 : Optional.empty();
     }
 

@@ -10,10 +10,7 @@ public enum ClusterFeature {
     STATEMENT_ORDERING(5),
 
     /** The metadata has a {@link dev.tutti.cluster.metadata.MemberHistory}, and a removal can accept data loss. */
-    MEMBER_HISTORY(5),
-
-    /** A sole acceptor announces the growth of the acceptor set before it gives up that role. */
-    ANNOUNCED_ACCEPTOR_GROWTH(5);
+    MEMBER_HISTORY(5);
 
     private final int minProtocolVersion;
 
