@@ -4,9 +4,10 @@ import dev.tutti.bench.BenchCommand;
 import dev.tutti.cli.admin.CancelMoveCommand;
 import dev.tutti.cli.admin.ClearDataLossCommand;
 import dev.tutti.cli.admin.DecommissionCommand;
+import dev.tutti.cli.admin.DrainCommand;
 import dev.tutti.cli.admin.FoundCommand;
 import dev.tutti.cli.admin.MaintenanceCommand;
-import dev.tutti.cli.admin.NodeActionCommand;
+import dev.tutti.cli.admin.RecoverMetadataCommand;
 import dev.tutti.cli.admin.RemoveNodeCommand;
 import dev.tutti.cli.admin.RequestsCommand;
 import dev.tutti.cli.admin.RingCommand;
@@ -52,7 +53,7 @@ public final class TuttiCommand {
             MaintenanceCommand.Repair.class,
             MaintenanceCommand.Flush.class,
             MaintenanceCommand.Compact.class,
-            NodeActionCommand.Drain.class,
+            DrainCommand.class,
             DecommissionCommand.class,
             RemoveNodeCommand.class,
             ClearDataLossCommand.class,
@@ -61,7 +62,7 @@ public final class TuttiCommand {
             SnapshotCommand.class,
             RestoreCommand.class,
             TrustDiskCommand.class,
-            NodeActionCommand.RecoverMetadata.class);
+            RecoverMetadataCommand.class);
 
     @Option(
             names = {"-V", "--version"},

@@ -30,6 +30,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.paxos.Acceptor;
 import dev.tutti.cluster.paxos.AcceptorMaintenance;
+import dev.tutti.cluster.paxos.MetadataRecovery;
 import dev.tutti.cluster.paxos.Proposer;
 import dev.tutti.cluster.paxos.SoleAcceptorGuard;
 import dev.tutti.cluster.paxos.VoteStore;
@@ -71,6 +72,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final Relocator relocator;
     private final Proposer proposer;
     private final AcceptorMaintenance maintenance;
+    private final MetadataRecovery recovery;
     private final BootstrapReportBatcher bootstrapReports;
     private final DataLossRecorder dataLosses;
     private final RemovalGuard removals;
@@ -132,7 +134,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher, livenessTable);
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, livenessTable, proposer, dataLosses, localNode.diskId());
-        maintenance = new AcceptorMaintenance(context, proposer, broadcaster, livenessTable);
+        maintenance = new AcceptorMaintenance(context, proposer, livenessTable);
+        recovery = new MetadataRecovery(context, broadcaster, livenessTable, soleAcceptorGuard, dataLosses);
         Consumer<ClusterMetadata> addressCheck = metadata -> {
             NodeInfo recorded = metadata.getNodeByDiskId(startup.candidate().diskId());
             if (recorded != null
@@ -200,12 +203,24 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         return CompletableFuture.runAsync(acceptor::revokeVotes, context.loop());
     }
 
-    /** The operator's override: lets the node vote and plan although its disk may have lost votes or epochs. */
-    public CompletableFuture<Void> trustVotes() {
+    /** Returns what {@link #trustVotes} would override. */
+    public CompletableFuture<MetadataTrust> inspectMetadata() {
+        return CompletableFuture.supplyAsync(
+                () -> lease.lacksKnownEpoch() ? MetadataTrust.INCOMPLETE : acceptor.inspectVotes(), context.loop());
+    }
+
+    /**
+     * The operator's override: lets the node vote and plan although nothing confirms its disk.
+     *
+     * @param acceptsDataLoss whether that also holds if the disk is known to lack a vote or an epoch
+     */
+    public CompletableFuture<Void> trustVotes(boolean acceptsDataLoss) {
         return CompletableFuture.runAsync(
                 () -> {
-                    acceptor.trustVotes();
-                    lease.trustHead();
+                    acceptor.trustVotes(acceptsDataLoss);
+                    if (acceptsDataLoss) {
+                        lease.trustHead();
+                    }
                 },
                 context.loop());
     }
@@ -426,12 +441,8 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     @Override
-    public CompletableFuture<ClusterMetadata> recoverMetadata() {
-        return Futures.callOn(context.loop(), () -> maintenance.forceNewAcceptors().thenApply(metadata -> {
-            // The lost members will never answer a node that has become the sole acceptor.
-            soleAcceptorGuard.trustEpoch();
-            return metadata;
-        }));
+    public CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss) {
+        return Futures.callOn(context.loop(), () -> recovery.recoverMetadata(acceptsDataLoss));
     }
 
     @Override

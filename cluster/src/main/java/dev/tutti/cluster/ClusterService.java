@@ -52,7 +52,7 @@ public interface ClusterService extends MetadataView {
      * a live node holds, with live acceptors. The lost acceptors must never start again with their disks. Fails with
      * {@link ChangeFailedException}.
      */
-    CompletableFuture<ClusterMetadata> recoverMetadata();
+    CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss);
 
     /**
      * Completes when the node must stop serving: normally once it has been decommissioned, and with {@link

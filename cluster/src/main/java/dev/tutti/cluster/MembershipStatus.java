@@ -14,6 +14,7 @@ import java.util.UUID;
 /**
  * One node's view of the cluster, for operators.
  *
+ * @param isClusterClockSet whether the node can assign HLC times, without which it refuses writes
  * @param clockOffsetMicros this node's wall time minus the median of its peers'
  * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
@@ -27,6 +28,7 @@ public record MembershipStatus(
         int localNodeId,
         boolean isClockMeasured,
         boolean isClockTrusted,
+        boolean isClusterClockSet,
         long clockOffsetMicros,
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
@@ -84,6 +86,7 @@ public record MembershipStatus(
                 cluster.getLocalNodeId(),
                 time.isClockMeasured(),
                 time.isClockTrusted(),
+                time.getClusterClock().isSet(),
                 time.computeOffsetMicros(),
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,

@@ -69,7 +69,7 @@ class AcceptorDiskTest {
         assertThat(confirmEpoch(founder.start())).isFalse();
 
         if (isTrusted) {
-            cluster.simulation.await(((ClusterMember) founder.getService()).trustVotes());
+            cluster.simulation.await(((ClusterMember) founder.getService()).trustVotes(false));
         } else {
             startNodes(List.of(joiner));
         }
@@ -139,7 +139,7 @@ class AcceptorDiskTest {
         cluster.runForSeconds(20);
         assertThat(damaged.isServing()).isFalse();
 
-        cluster.simulation.await(cluster.get(1).getService().recoverMetadata());
+        cluster.simulation.await(cluster.get(1).getService().recoverMetadata(true));
 
         cluster.waitUntilFormed(TIMEOUT);
         damaged.propose(createKeyspace("music", 1));
@@ -247,13 +247,12 @@ class AcceptorDiskTest {
         rebooted.start();
         cluster.runForSeconds(20);
 
-        var refusedRecovery = full.getService().recoverMetadata();
+        var refusedRecovery = full.getService().recoverMetadata(true);
         cluster.waitUntil(TIMEOUT, refusedRecovery::isDone);
         assertThat(cluster.waitForFailure(refusedRecovery)).hasMessageContaining("another node");
-        assertThat(cluster.simulation
-                        .await(rebooted.getService().recoverMetadata())
-                        .getAcceptorIds())
-                .containsExactly(rebooted.getId());
+        cluster.simulation.await(rebooted.getService().recoverMetadata(true));
+        assertThat(rebooted.getMetadata().getAcceptorIds()).containsExactly(rebooted.getId());
+        rebooted.propose(new RingChange.RefreshAcceptors());
     }
 
     @Test

@@ -125,14 +125,14 @@ class ConsensusTest {
     void refusesChangesWithoutMajorityUntilOperatorRecovers() {
         TestCluster cluster = TestCluster.start(6);
         Node survivor = cluster.get(0);
-        assertThat(cluster.waitForFailure(survivor.getService().recoverMetadata()))
+        assertThat(cluster.waitForFailure(survivor.getService().recoverMetadata(true)))
                 .hasMessageContaining("needs no recovery");
         List<Node> lost = cluster.getAcceptors(survivor).subList(1, 4);
         lost.forEach(node -> node.machine.losePower());
         assertThat(survivor.getFailureReason(createKeyspace("music", 3))).isEqualTo(Reason.UNAVAILABLE);
         cluster.runForSeconds(20);
 
-        cluster.simulation.await(survivor.getService().recoverMetadata());
+        cluster.simulation.await(survivor.getService().recoverMetadata(true));
 
         lost.forEach(node -> survivor.propose(new RingChange.RemoveNode(node.getId())));
         assertThat(survivor.propose(createKeyspace("music", 3)).getNodes()).hasSize(3);

@@ -227,7 +227,7 @@ class MembershipTest {
         joiners.forEach(node -> node.machine.losePower());
         cluster.runForSeconds(30);
 
-        cluster.simulation.await(survivor.getService().recoverMetadata());
+        cluster.simulation.await(survivor.getService().recoverMetadata(true));
         leavers.forEach(node -> survivor.propose(new RingChange.CancelMove(node.getId())));
         joiners.forEach(node -> survivor.propose(new RingChange.RemoveNode(node.getId())));
 

@@ -86,7 +86,7 @@ class RelocationTest {
         TestCluster cluster = TestCluster.start(3);
         List<Node> targets = moveTwoNodesWithoutTheThird(cluster);
 
-        targets.forEach(node -> cluster.simulation.await(node.relocatingMember.trustVotes()));
+        targets.forEach(node -> cluster.simulation.await(node.relocatingMember.trustVotes(false)));
 
         cluster.waitUntil(TIMEOUT, () -> targets.stream().allMatch(Node::isServing));
     }

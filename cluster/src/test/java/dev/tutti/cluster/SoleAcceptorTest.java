@@ -104,8 +104,24 @@ class SoleAcceptorTest {
         cluster.runForSeconds(20);
         assertThat(confirmEpoch(epoch)).isFalse();
 
-        cluster.simulation.await(((ClusterMember) founder.getService()).trustVotes());
+        cluster.simulation.await(((ClusterMember) founder.getService()).trustVotes(false));
         founder.propose(new RingChange.RefreshAcceptors());
+    }
+
+    @Test
+    void admitsReplacementsAfterLossOfAllOtherMembers() {
+        startCluster(1, 3);
+        List<Node> lostNodes = cluster.nodes.subList(1, 3);
+        lostNodes.forEach(node -> node.machine.losePower());
+        cluster.runForSeconds(20);
+        cluster.simulation.await(founder.getService().recoverMetadata(true));
+
+        for (Node node : lostNodes) {
+            node.machine.getDisk().erase();
+            node.start(seeds, node.getAddress()).getService();
+        }
+
+        cluster.waitUntilFormed(TIMEOUT);
     }
 
     @Test

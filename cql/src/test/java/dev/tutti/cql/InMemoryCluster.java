@@ -5,6 +5,7 @@ import dev.tutti.cluster.ClusterSettings;
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataChange;
@@ -207,7 +208,7 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
-    public CompletableFuture<ClusterMetadata> recoverMetadata() {
+    public CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss) {
         throw new UnsupportedOperationException();
     }
 

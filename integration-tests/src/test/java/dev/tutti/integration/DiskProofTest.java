@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -38,10 +40,20 @@ class DiskProofTest {
         cluster.startNodes(1, 2);
         TestCluster.awaitCondition("the status names the override")
                 .untilAsserted(() -> assertThat(cluster.runCommand(1, "status").output())
-                        .contains("waiting for " + cluster.getNode(3).getAddress(), "run `tutti trust-disk`"));
+                        .contains(
+                                "waiting for " + cluster.getNode(3).getAddress(),
+                                "run `tutti trust-disk --not-restored`"));
         assertThatThrownBy(() -> table.readRows(1, ConsistencyLevel.QUORUM)).hasStackTraceContaining("Unavailable");
 
-        cluster.runCommand(1, "trust-disk", "--all").assertSuccess();
+        cluster.runCommand(1, "trust-disk", "--all").assertFailure("--not-restored", "--accept-data-loss");
+        try (AdminClient client = cluster.getNode(1).createAdminClient()) {
+            assertThatThrownBy(() ->
+                            client.call(AdminEndpoint.TRUST_DISK, new AdminEndpoint.OverrideRequest(false, false)))
+                    .hasMessageContaining("--not-restored");
+        }
+        cluster.runCommand(1, "trust-disk", "--all", "--not-restored")
+                .assertSuccess("confirmed the restart of 4096 ranges of keyspace test (0-4095)");
+        assertThat(cluster.runCommand(1, "status").output()).doesNotContain("data loss");
         table.assertRows(1, ConsistencyLevel.QUORUM);
     }
 

@@ -13,7 +13,7 @@ class MetadataRecoveryTest {
             var table = new KeyValueTable(cluster);
             table.writeRows(0, 1000, "first");
             cluster.assertConvergence();
-            cluster.runCommand(1, "recover-metadata").assertFailure();
+            cluster.runCommand(1, "recover-metadata", "--accept-data-loss").assertFailure("needs no recovery");
 
             cluster.killNodes(2, 3);
             for (int number : new int[] {2, 3}) {
@@ -24,7 +24,10 @@ class MetadataRecoveryTest {
             cluster.runCql("ALTER TABLE test.pairs ADD note text").assertFailure();
             table.assertRows(1, ConsistencyLevel.ONE);
 
-            cluster.runCommand(1, "recover-metadata").assertSuccess("Now replace the lost nodes");
+            cluster.runCommand(1, "recover-metadata").assertFailure("--accept-data-loss", "keyspace test (0-4095)");
+            cluster.runCommand(1, "recover-metadata", "--accept-data-loss")
+                    .assertSuccess("left waiting 4096 ranges", "Now replace the lost nodes");
+            cluster.runCommand(1, "status").assertSuccess("`tutti recover-metadata --accept-data-loss`");
             cluster.runCommand(1, "remove-node", cluster.getNode(2).getAddress(), "--node-is-stopped")
                     .assertFailure("could lose acknowledged writes", "--replace");
             replaceTwoOfThreeNodes(cluster);
@@ -47,8 +50,8 @@ class MetadataRecoveryTest {
             TestCluster.awaitCondition("the status of the waiting node")
                     .untilAsserted(() -> cluster.runCommand(1, "status")
                             .assertSuccess("waits for the metadata acceptors", "2 of 3 nodes down"));
-            cluster.runCommand(1, "trust-disk").assertSuccess("its data is not trusted yet");
-            cluster.runCommand(1, "recover-metadata").assertSuccess();
+            cluster.runCommand(1, "trust-disk", "--not-restored").assertSuccess("its data is not trusted yet");
+            cluster.runCommand(1, "recover-metadata", "--accept-data-loss").assertSuccess();
 
             cluster.eraseDisk(2);
             cluster.eraseDisk(3);

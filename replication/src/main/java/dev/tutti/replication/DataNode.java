@@ -3,6 +3,7 @@ package dev.tutti.replication;
 import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.ExclusionException;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.admission.RemovalGuard.HeldRanges;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -252,13 +253,8 @@ public final class DataNode {
         return callOnShards(shard -> shard.context().convergence().repairNow(isFull));
     }
 
-    /** Lets the node vote on metadata, and see {@link dev.tutti.replication.convergence.Convergence#overrideReadReadiness}. */
-    public CompletableFuture<?> overrideReadReadiness() {
-        return cluster.trustVotes()
-                .thenCompose(_ -> callOnShards(shard -> shard.context()
-                        .storage()
-                        .recoverDamagedBlocks()
-                        .thenApply(_ -> shard.context().convergence().overrideReadReadiness())));
+    public CompletableFuture<OverrideReport> trustDisk(DiskOverride.Mode mode) {
+        return new DiskOverride(cluster, shards.stream().map(DataShard::context).toList(), mode).run();
     }
 
     /** Compares all copies in the whole cluster. */

@@ -6,6 +6,7 @@ import dev.tutti.cluster.ClusterMember;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.MembershipException;
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.cluster.StartKind;
 import dev.tutti.cluster.StartupListener;
 import dev.tutti.cluster.admission.SeedClient;
@@ -13,6 +14,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.server.NodeStack.Services;
 import dev.tutti.server.admin.AdminServer;
 import dev.tutti.server.admin.AdminTarget;
@@ -255,11 +257,11 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
     }
 
     @Override
-    public CompletableFuture<?> trustDisk() {
+    public CompletableFuture<OverrideReport> trustDisk(DiskOverride.Mode mode) {
         Relocation current = relocation;
         return current != null && member == null
-                ? current.cluster().trustVotes()
-                : getDataNode().overrideReadReadiness();
+                ? new DiskOverride(current.cluster(), List.of(), mode).run()
+                : getDataNode().trustDisk(mode);
     }
 
     @Override

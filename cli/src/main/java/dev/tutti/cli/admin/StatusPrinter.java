@@ -7,6 +7,7 @@ import static dev.tutti.cli.support.Quantities.formatPercent;
 import static dev.tutti.cli.support.Quantities.formatSeconds;
 
 import dev.tutti.cli.support.TextTable;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.MemberStatus;
@@ -176,5 +177,13 @@ final class StatusPrinter {
 
     private static List<String> concatenate(List<String> first, List<String> second) {
         return Stream.concat(first.stream(), second.stream()).toList();
+    }
+
+    static void printOverride(String host, OverrideReport report, PrintWriter output) {
+        report.changes().forEach(change -> output.println(host + " " + change + "."));
+        report.waits().forEach(wait -> output.println(host + " left waiting " + wait + "."));
+        if (report.changes().isEmpty() && report.waits().isEmpty()) {
+            output.println(host + " was waiting for nothing.");
+        }
     }
 }

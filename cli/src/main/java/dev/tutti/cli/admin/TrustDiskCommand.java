@@ -1,14 +1,17 @@
 package dev.tutti.cli.admin;
 
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cluster.OverrideReport;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
-import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.MemberStatus;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,7 +20,7 @@ import picocli.CommandLine.Option;
         name = "trust-disk",
         description = {
             "Override: let a restarted node answer and vote although nothing confirms its disk.",
-            "If the disk is an old copy, reads can miss acknowledged writes. See docs/runbook.md."
+            "It needs --not-restored, --accept-data-loss or both, and fails if it leaves ranges waiting. See docs/runbook.md."
         })
 public final class TrustDiskCommand extends AdminCommand {
     /** A node that has just started lists a dead peer as up until its probes of that peer have failed. */
@@ -31,39 +34,59 @@ public final class TrustDiskCommand extends AdminCommand {
     @Option(names = "--all", description = "Trust the disk of every node that is up instead of only that of --host.")
     boolean allNodes;
 
+    @Option(
+            names = "--not-restored",
+            description = "State that the disk was not restored from an image or a copy. This only confirms a restart.")
+    boolean isNotRestored;
+
+    @Option(
+            names = "--accept-data-loss",
+            description = "Also let damaged or rebuilding ranges answer, if no other replica can supply their data.")
+    boolean acceptsDataLoss;
+
     @Override
     protected void run(AdminClient client, PrintWriter output) throws InterruptedException {
+        try {
+            var _ = DiskOverride.Mode.of(isNotRestored, acceptsDataLoss);
+        } catch (IllegalArgumentException e) {
+            throw new CommandException(String.valueOf(e.getMessage()), e);
+        }
         long deadlineNanos = System.nanoTime() + FAILURE_DETECTION_TIMEOUT.toNanos();
         var hosts = new ArrayList<>(listHosts(client));
-        while (true) {
-            try {
-                List<String> outcomes = callNodes(hosts, this::trustDisk);
-                for (int index = 0; index < hosts.size(); index++) {
-                    output.println(hosts.get(index) + " " + outcomes.get(index));
-                }
-                return;
-            } catch (CommandException e) {
-                if (!allNodes || System.nanoTime() - deadlineNanos >= 0) {
-                    throw e;
-                }
+        // A repeated call would find nothing to override, so each node's first report is the one to print.
+        var reportsByHost = new ConcurrentSkipListMap<String, OverrideReport>();
+        try {
+            while (!tryTrustDisks(hosts, reportsByHost, deadlineNanos)) {
                 Thread.sleep(RETRY_INTERVAL);
+                hosts.removeAll(reportsByHost.keySet());
                 // The operator has not judged the disk of a node that starts meanwhile.
                 hosts.retainAll(listHosts(client));
             }
+        } finally {
+            reportsByHost.forEach((host, report) -> StatusPrinter.printOverride(host, report, output));
+        }
+        if (reportsByHost.values().stream().anyMatch(report -> !report.waits().isEmpty())) {
+            throw new CommandException("the override left ranges or metadata waiting, as listed");
         }
     }
 
-    /** Returns the outcome. A node has no metrics before its shards run, and then trusts only its votes. */
-    private String trustDisk(AdminClient node) {
-        var _ = allNodes
-                ? node.call(AdminEndpoint.TRUST_DISK, new AdminEndpoint.Empty(), CALL_TIMEOUT)
-                : node.call(AdminEndpoint.TRUST_DISK);
+    private boolean tryTrustDisks(List<String> hosts, Map<String, OverrideReport> reportsByHost, long deadlineNanos)
+            throws InterruptedException {
+        var request = new AdminEndpoint.OverrideRequest(isNotRestored, acceptsDataLoss);
         try {
-            var _ = node.fetchMetrics();
-            return "now treats its disk as current.";
-        } catch (AdminException _) {
-            return "now votes, but has not started, so its data is not trusted yet. Repeat the command if its ranges"
-                    + " stay unready after the start.";
+            var _ = callNodes(
+                    hosts,
+                    node -> reportsByHost.computeIfAbsent(
+                            node.getHost(),
+                            _ -> allNodes
+                                    ? node.call(AdminEndpoint.TRUST_DISK, request, CALL_TIMEOUT)
+                                    : node.call(AdminEndpoint.TRUST_DISK, request)));
+            return true;
+        } catch (CommandException e) {
+            if (!allNodes || System.nanoTime() - deadlineNanos >= 0) {
+                throw e;
+            }
+            return false;
         }
     }
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -138,9 +139,11 @@ public final class LocalCluster {
         waitForNodes(
                 nodes,
                 nodes,
-                "see the others as healthy",
+                "see that all nodes are healthy and serve requests",
                 client -> client.call(AdminEndpoint.STATUS).nodes().stream()
                                 .filter(node -> addresses.contains(node.address()) && Statuses.isHealthy(node))
+                                .filter(node ->
+                                        Objects.requireNonNull(node.report()).isCoordinating())
                                 .count()
                         == addresses.size());
     }

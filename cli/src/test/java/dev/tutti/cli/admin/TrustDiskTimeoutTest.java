@@ -2,11 +2,11 @@ package dev.tutti.cli.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.server.api.AdminEndpoint;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -19,12 +19,14 @@ class TrustDiskTimeoutTest {
         var output = new StringWriter();
 
         int exitStatus = MockAdminApi.runCommand(
-                List.of("trust-disk", "--all"),
+                List.of("trust-disk", "--all", "--not-restored"),
                 path -> {
                     if (path.equals(AdminEndpoint.STATUS.path())) {
                         return DecommissionCommandTest.createStatus(hasHung.get() ? "NORMAL NORMAL" : "NORMAL");
                     }
-                    return hasHung.getAndSet(true) ? Map.of() : MockAdminApi.Fault.NEVER_RESPOND;
+                    return hasHung.getAndSet(true)
+                            ? new OverrideReport(List.of(), List.of())
+                            : MockAdminApi.Fault.NEVER_RESPOND;
                 },
                 output);
 

@@ -36,7 +36,9 @@ final class AdmissionBarrier {
     CompletableFuture<Void> requireStoredAdmission(NodeInfo member) {
         NodeInfo localNode = context.getMetadata().getNode(context.localNodeId());
         // A node that was admitted no earlier has passed this barrier with an epoch that lists the member.
-        return localNode != null && localNode.incarnationEpoch() >= member.incarnationEpoch()
+        boolean hasPassed = localNode != null && localNode.incarnationEpoch() >= member.incarnationEpoch();
+        // An image that lists the replaced disk gets no answer from it, and all other members may be lost too.
+        return hasPassed || member.isReplacement()
                 ? CompletableFuture.completedFuture(null)
                 : requireSecondHolder(member.incarnationEpoch(), member.incarnationEpoch());
     }

@@ -1,12 +1,12 @@
 package dev.tutti.cluster.admission;
 
-import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionRequest;
 import dev.tutti.cluster.admission.AdmissionProtocol.AdmissionResponse;
 import dev.tutti.cluster.admission.AdmissionProtocol.Verdict;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -93,12 +93,14 @@ public final class AdmissionService {
         if (replaced == null) {
             return refuseUnknownAddress(request.replacedAddress());
         }
-        return createResponse(request.candidate(), confirmCandidate(request.candidate())
-                .thenCompose(_ -> removals.proposeReplacement(
-                        replaced,
-                        request.candidate(),
-                        request.acceptsDataLoss(),
-                        createCertificateCheck(request.candidate()))));
+        return createResponse(
+                request.candidate(),
+                confirmCandidate(request.candidate())
+                        .thenCompose(_ -> removals.proposeReplacement(
+                                replaced,
+                                request.candidate(),
+                                request.acceptsDataLoss(),
+                                createCertificateCheck(request.candidate()))));
     }
 
     /** Call it after {@link #confirmCandidate}, whose connection has shown the candidate's certificate. */
@@ -130,12 +132,15 @@ public final class AdmissionService {
 
     private CompletableFuture<AdmissionResponse> proposeJoin(Candidate candidate) {
         int firstNodeId = context.getMetadata().getCheckpoint().topology().nextNodeId();
-        return createResponse(candidate, confirmCandidate(candidate)
-                .thenCompose(_ -> requireReachablePeer(candidate))
-                .thenCompose(_ -> waitForBatch())
-                .thenCompose(_ -> proposer.propose(
-                        new RingChange.Join(candidate),
-                        createCertificateCheck(candidate).andThen(base -> requireNoDeparture(base, firstNodeId)))));
+        return createResponse(
+                candidate,
+                confirmCandidate(candidate)
+                        .thenCompose(_ -> requireReachablePeer(candidate))
+                        .thenCompose(_ -> waitForBatch())
+                        .thenCompose(_ -> proposer.propose(
+                                new RingChange.Join(candidate),
+                                createCertificateCheck(candidate)
+                                        .andThen(base -> requireNoDeparture(base, firstNodeId)))));
     }
 
     /**
@@ -200,8 +205,7 @@ public final class AdmissionService {
         return proposal.thenCompose(metadata -> Optional.ofNullable(metadata.getNodeByDiskId(candidate.diskId()))
                         .map(barrier::requireStoredAdmission)
                         .orElseGet(() -> MemberContext.refuse("the node has departed since its admission")))
-                .handle(
-                (_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
+                .handle((_, failure) -> failure == null ? createAdmission() : explainFailure(Futures.unwrap(failure)));
     }
 
     private AdmissionResponse createAdmission() {

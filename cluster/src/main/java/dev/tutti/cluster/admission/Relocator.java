@@ -177,7 +177,7 @@ public final class Relocator {
                                 if (failure != null) {
                                     logObstacle(
                                             "no majority of the metadata acceptors has voted; start them, and name"
-                                                    + " their present addresses in --seeds. While one is down, run `tutti trust-disk` on the others"
+                                                    + " their present addresses in --seeds. While one is down, run `tutti trust-disk --not-restored` on the others"
                                                     + " unless their disks may be old copies. If it is lost for good, replace it");
                                 }
                                 return null;

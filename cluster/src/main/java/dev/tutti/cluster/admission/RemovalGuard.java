@@ -19,7 +19,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -64,7 +63,7 @@ public final class RemovalGuard {
     private final DataLossRecorder dataLosses;
 
     /** Per running proposal, the epoch after which its node may be lost. A precondition sees no other change of its entry. */
-    private final Map<HolderSurvey, Long> offeredEpochs = new IdentityHashMap<>();
+    private final IdentityHashMap<HolderSurvey, Long> offeredEpochs = new IdentityHashMap<>();
 
     /** Null until the shards run. */
     private @Nullable Supplier<CompletableFuture<List<HeldRanges>>> heldRangeSource;
@@ -210,7 +209,7 @@ public final class RemovalGuard {
                     + " not reported the end of their rebuild. Start those that are down";
         } else {
             cause = "the replicas " + risk.nonHolders() + " are down, rebuilding or unconfirmed. Start those that are"
-                    + " down; use --replace for one whose disk is lost, or `tutti trust-disk` for a restarted one whose"
+                    + " down; use --replace for one whose disk is lost, or `tutti trust-disk --not-restored` for a restarted one whose"
                     + " disk is no old copy";
         }
         return new ChangeFailedException(

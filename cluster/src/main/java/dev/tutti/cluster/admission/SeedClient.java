@@ -156,7 +156,7 @@ public final class SeedClient {
                         () -> AdmissionResponse.of(
                                 Verdict.RETRY,
                                 "this node is the only metadata acceptor of its epoch, and may have decided a later one; start"
-                                        + " all other members, and if this persists, run `tutti recover-metadata` on that seed"));
+                                        + " all other members, and if this persists, run `tutti recover-metadata --accept-data-loss` on that seed"));
     }
 
     private boolean isNewNode() {

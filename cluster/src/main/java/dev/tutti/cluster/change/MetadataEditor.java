@@ -1,5 +1,6 @@
 package dev.tutti.cluster.change;
 
+import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ChangeIntent;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -40,10 +41,15 @@ public final class MetadataEditor {
         return apply(new ClusterMetadata(empty), new RingChange.Join(founder), identity.foundingMicros());
     }
 
-    /** Returns base as a later epoch, all of whose acceptors are alive. */
+    /** Returns base as a later epoch, all of whose acceptors are alive, and which records the losses. */
     public static ClusterMetadata recover(
-            ClusterMetadata base, long epoch, List<Integer> downNodeIds, int localNodeId) {
+            ClusterMetadata base,
+            long epoch,
+            List<Integer> downNodeIds,
+            int localNodeId,
+            List<AcceptedDataLoss> losses) {
         var builder = new MetadataBuilder(base.getCheckpoint(), epoch, 0, 0, downNodeIds);
+        losses.forEach(loss -> new MembershipEditor(builder).apply(new RingChange.RecordDataLoss(loss)));
         List<NodeInfo> liveNodes = base.getNodes().stream()
                 .filter(node -> node.state() != NodeState.REMOVING && !builder.isDown(node))
                 .toList();

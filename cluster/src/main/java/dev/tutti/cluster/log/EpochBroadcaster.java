@@ -1,11 +1,11 @@
 package dev.tutti.cluster.log;
 
-import java.util.Collections;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

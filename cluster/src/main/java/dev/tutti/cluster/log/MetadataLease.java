@@ -126,6 +126,11 @@ public final class MetadataLease {
         return refusedEpoch;
     }
 
+    /** Returns whether the node refuses statements until it has an epoch that it has heard of. */
+    public boolean lacksKnownEpoch() {
+        return context.log().getHeadEpoch() < getRequiredEpoch();
+    }
+
     /** The operator's override: stops waiting for epochs after the head, whose holders may be lost. */
     public void trustHead() {
         long headEpoch = context.log().getHeadEpoch();
@@ -196,8 +201,7 @@ public final class MetadataLease {
             return;
         }
         confirmation = null;
-        if (context.log().getHeadEpoch() < getRequiredEpoch()
-                || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
+        if (lacksKnownEpoch() || !context.log().getHead().hasSameSchemaAndRoles(context.getMetadata())) {
             return;
         }
         expiryNanos = lastTickNanos + context.toNanos(LEASE_INTERVALS);

@@ -1,5 +1,6 @@
 package dev.tutti.cluster.paxos;
 
+import dev.tutti.cluster.MetadataTrust;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -52,6 +53,7 @@ public final class Acceptor {
     private Vote vote;
     private ClusterMetadata lastPublished;
     private boolean hasLostVote;
+    private boolean isRolledBack;
     private boolean isWatchingEntry;
     private boolean isRecovering;
     private boolean hasRefusedBallot;
@@ -75,7 +77,7 @@ public final class Acceptor {
         this.isAlive = isAlive;
         fence = new AcceptorFence(store::recordCompleteEpoch);
         if (isNewDisk) {
-            trustVotes();
+            trustVotes(true);
         }
         vote = store.getRecoveredVote();
         startNanos = context.getNowNanos();
@@ -111,14 +113,28 @@ public final class Acceptor {
 
     /** See {@link dev.tutti.cluster.marker.DiskMarkerVoter#revokeVotes}. */
     public void revokeVotes() {
+        isRolledBack = true;
         fence.setMarkerProof(VoteStore.NO_EPOCH, () -> false);
         maybeStartRecovery();
     }
 
     /** See {@link dev.tutti.cluster.ClusterMember#trustVotes}. */
-    public void trustVotes() {
-        fence.liftFrom(0);
-        guard.trustEpoch();
+    public void trustVotes(boolean acceptsDataLoss) {
+        if (acceptsDataLoss || !hasEvidenceOfLoss()) {
+            fence.liftFrom(0);
+            guard.trustEpoch();
+        }
+    }
+
+    public MetadataTrust inspectVotes() {
+        if (!isFenced()) {
+            return MetadataTrust.CONFIRMED;
+        }
+        return hasEvidenceOfLoss() ? MetadataTrust.INCOMPLETE : MetadataTrust.UNCONFIRMED;
+    }
+
+    private boolean hasEvidenceOfLoss() {
+        return isRolledBack || hasLostVote || store.isDamaged() || guard.lacksMarkedEpoch();
     }
 
     /** See {@link dev.tutti.cluster.ClusterService#confirmLatestEpoch}. */

@@ -103,8 +103,9 @@ public final class Proposer {
                 + metadata.getAcceptorIds().stream()
                         .map(id -> metadata.requireNode(id).address() + (liveness.isAlive(id) ? "" : " (down)"))
                         .toList()
-                + " voted. A rebooted acceptor waits for the others: start them, or run tutti trust-disk --all if no"
-                + " disk is an old copy; if they are lost for good, run tutti recover-metadata";
+                + " voted. A rebooted acceptor waits for the others: start them, or run"
+                + " tutti trust-disk --all --not-restored if no disk is an old copy; if they are lost for good, see"
+                + " tutti recover-metadata";
     }
 
     /** Returns whether this node sees a majority of the acceptors of metadata alive. */

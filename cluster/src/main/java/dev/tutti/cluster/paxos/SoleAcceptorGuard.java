@@ -64,9 +64,14 @@ public final class SoleAcceptorGuard {
     }
 
     /** The operator's override. */
-    public void trustEpoch() {
+    void trustEpoch() {
         recordConfirmation();
         evidence.clearMarkedEpoch();
+    }
+
+    /** Returns whether an earlier process has published an epoch that this one lacks. */
+    boolean lacksMarkedEpoch() {
+        return evidence.getMarkedEpoch() > context.getMetadata().getEpoch();
     }
 
     boolean isSoleAcceptor(ClusterMetadata metadata) {
@@ -102,7 +107,7 @@ public final class SoleAcceptorGuard {
         if (!isSoleAcceptor(metadata)) {
             return Optional.empty();
         }
-        if (evidence.getMarkedEpoch() > metadata.getEpoch()) {
+        if (lacksMarkedEpoch()) {
             return Optional.of("the marker has epoch=" + evidence.getMarkedEpoch());
         }
         // The metadata keeps no former addresses, so only the count shows that some seed has never been a member.

@@ -8,6 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * One shard's anti-entropy state, as the request path sees it. Confined to the shard's event loop, on which all futures
@@ -109,13 +110,10 @@ public interface Convergence {
 
     TransferSource getTransferSource();
 
-    /**
-     * Lets ranges that only lack confirmation by peers after a restart answer reads. If the disk was rolled back,
-     * reads may then miss acknowledged writes. It also ends a rebuild to which no peer can contribute any more.
-     *
-     * @return the number of ranges that became readable
-     */
-    int overrideReadReadiness();
+    List<UnreadyReplica> listUnreadyReplicas();
+
+    /** The operator's override: lets the overridable replicas that satisfy isPermitted answer, and returns them. */
+    List<UnreadyReplica> overrideReadReadiness(Predicate<UnreadyReplica> isPermitted);
 
     /** Returns whether this shard has no backlog to pull from any reachable peer, so that reads may prefer it. */
     boolean isCaughtUp();

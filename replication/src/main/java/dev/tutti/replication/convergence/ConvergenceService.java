@@ -46,6 +46,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -301,8 +302,13 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public int overrideReadReadiness() {
-        return readiness.overrideReadiness();
+    public List<UnreadyReplica> listUnreadyReplicas() {
+        return readiness.listUnreadyReplicas();
+    }
+
+    @Override
+    public List<UnreadyReplica> overrideReadReadiness(Predicate<UnreadyReplica> isPermitted) {
+        return readiness.overrideReadiness(isPermitted);
     }
 
     @Override

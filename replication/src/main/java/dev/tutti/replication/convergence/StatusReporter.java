@@ -169,11 +169,12 @@ record StatusReporter(
             reason += "; the metadata acceptors have not confirmed the epoch";
         }
         if (ReadinessRules.lacksOldRowsOfPeer(replica)) {
-            reason += "; this copy is empty, so `tutti trust-disk` applies only to the other rebuilding replica";
+            reason +=
+                    "; this copy is empty, so `tutti trust-disk --accept-data-loss` applies only to the other rebuilding replica";
         }
         if (replica.getState() == ReplicaState.UNCONFIRMED && context.storage().isDiskFull()) {
             reason +=
-                    "; the disk is too full to pull them, so add space or nodes, or run `tutti trust-disk` if it is no old copy";
+                    "; the disk is too full to pull them, so add space or nodes, or run `tutti trust-disk --not-restored` if it is no old copy";
         }
         List<String> unreachable = table.getPeers().stream()
                 .filter(peer -> !peer.isReachable() && !peer.isDeclaredDead())
@@ -187,7 +188,7 @@ record StatusReporter(
         if (!eligibility.canRead(replica) && lag.lacksQuorum(replica.keyspace)) {
             reason += "; there is no quorum until then";
             reason += replica.getPhase() == Phase.WHOLE
-                    ? ". If they cannot start and the disk is no old copy, run `tutti trust-disk`"
+                    ? ". If they cannot start and the disk is no old copy, run `tutti trust-disk --not-restored`"
                     : "";
         }
         return reason;

@@ -11,6 +11,7 @@ import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.snapshot.RestoreService;
 import dev.tutti.replication.snapshot.SnapshotService;
 import dev.tutti.replication.verify.VerifyReport;
@@ -87,10 +88,13 @@ final class AdminRoutes {
                 createCommand(AdminEndpoint.REPAIR, this::startRepair),
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
                 createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),
-                createCommand(AdminEndpoint.TRUST_DISK, _ -> target.trustDisk()),
-                createCommand(
+                createLoggedRoute(
+                        AdminEndpoint.TRUST_DISK,
+                        request -> target.trustDisk(
+                                DiskOverride.Mode.of(request.notRestored(), request.acceptDataLoss()))),
+                createLoggedRoute(
                         AdminEndpoint.RECOVER_METADATA,
-                        _ -> target.getClusterForRemoval().recoverMetadata()),
+                        request -> target.getClusterForRemoval().recoverMetadata(request.acceptDataLoss())),
                 createCommand(
                         AdminEndpoint.DECOMMISSION,
                         _ -> getCluster()

@@ -1,7 +1,9 @@
 package dev.tutti.server.admin;
 
 import dev.tutti.cluster.ClusterService;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.server.api.AdminEndpoint.FoundingResult;
 import dev.tutti.server.api.ClusterStatus;
 import dev.tutti.server.api.ProcessState;
@@ -28,8 +30,8 @@ public interface AdminTarget {
     /** Succeeds whenever {@link #getClusterForRemoval} does. */
     CompletableFuture<ClusterStatus> getClusterStatus();
 
-    /** See {@link DataNode#overrideReadReadiness}. A node that waits to record its address only gets to vote. */
-    CompletableFuture<?> trustDisk();
+    /** A node that waits to record its address only gets to vote. */
+    CompletableFuture<OverrideReport> trustDisk(DiskOverride.Mode mode);
 
     /** See {@link dev.tutti.cluster.admission.SeedClient#requestFounding}. A member changes nothing. */
     CompletableFuture<FoundingResult> foundCluster();

@@ -65,6 +65,10 @@ public final class AdminClient implements AutoCloseable {
         httpClient = builder.build();
     }
 
+    public String getHost() {
+        return options.host();
+    }
+
     /** Returns whether the node accepts CQL clients; false if it cannot be reached. */
     public boolean isReady() {
         return fetchReadinessBody().isPresent();

@@ -1,6 +1,7 @@
 package dev.tutti.server.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tutti.cluster.OverrideReport;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Capture;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CaptureRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.CompletionRequest;
@@ -78,6 +79,14 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
         }
     }
 
+    /**
+     * @param notRestored the operator's statement that the disk was not restored from an image or a copy
+     * @param acceptDataLoss whether to give up data that the disk or the lost acceptors held
+     */
+    public record OverrideRequest(
+            @JsonProperty(required = false) boolean notRestored,
+            @JsonProperty(required = false) boolean acceptDataLoss) {}
+
     public record RackRequest(String address, String rack) {}
 
     public record AddressesRequest(List<String> addresses) {}
@@ -143,10 +152,12 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
             createCommand("restore/complete", CompletionRequest.class);
 
     /** The operator's override: this node's disk counts as current although no peer can confirm that. */
-    public static final AdminEndpoint<Empty, Empty> TRUST_DISK = createCommand("trust-disk", Empty.class);
+    public static final AdminEndpoint<OverrideRequest, OverrideReport> TRUST_DISK =
+            new AdminEndpoint<>("/api/trust-disk", true, OverrideRequest.class, OverrideReport.class);
 
     /** The operator's override for the permanent loss of a majority of the metadata acceptors. */
-    public static final AdminEndpoint<Empty, Empty> RECOVER_METADATA = createCommand("recover-metadata", Empty.class);
+    public static final AdminEndpoint<OverrideRequest, OverrideReport> RECOVER_METADATA =
+            new AdminEndpoint<>("/api/recover-metadata", true, OverrideRequest.class, OverrideReport.class);
 
     private static <R> AdminEndpoint<Empty, R> createQuery(String name, Class<R> responseType) {
         return new AdminEndpoint<>("/api/" + name, false, Empty.class, responseType);

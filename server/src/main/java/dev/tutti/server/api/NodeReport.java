@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * A node's summary of itself, small enough to collect from 1,000 nodes.
  *
- * @param isCoordinating false while the node refuses all requests because of its clock
+ * @param isCoordinating false while the node refuses all requests, or all writes, because of its clock
  * @param minWatermarkMicros every copy of this node's ranges has all writes up to this wall time
  * @param repairLagMillis the age of minWatermarkMicros, among the ranges that are not new to the node
  * @param tombstoneCount tombstones on disk that are not purged yet

@@ -56,7 +56,7 @@ record NodeSample(
     NodeReport createReport() {
         return new NodeReport(
                 state,
-                cluster.isClockTrusted(),
+                cluster.isClockTrusted() && cluster.isClusterClockSet(),
                 isDiskFull(),
                 uptimeSeconds,
                 traffic,
@@ -127,7 +127,8 @@ record NodeSample(
                     + " period than the difference refuse writes; check NTP");
         }
         if (cluster.isAcceptorFenced()) {
-            warnings.add("does not vote on metadata until its peers or `tutti trust-disk` confirm its disk");
+            warnings.add(
+                    "does not vote on metadata until its peers or `tutti trust-disk --not-restored` confirm its disk");
         }
         if (sumShards(shard -> shard.convergence().counters().auditRepairedRowCount()) > 0) {
             warnings.add("the audit repaired rows that were lost after being confirmed; check the disks");

@@ -14,6 +14,10 @@ final class MetadataAgreement {
 
     private final Map<Long, Summary> summariesByEpoch = new HashMap<>();
 
+    void forgetEpochsAfter(long epoch) {
+        summariesByEpoch.keySet().removeIf(known -> known > epoch);
+    }
+
     void checkEpoch(ClusterMetadata metadata) {
         var summary = new Summary(
                 metadata.getNodes(),

@@ -270,6 +270,12 @@ public final class SimulatedCluster {
                 settings.request());
     }
 
+    /** Lets the epochs after metadata be decided again, because an operator has accepted their loss. */
+    public void acceptLossOfEpochsAfter(ClusterMetadata metadata) {
+        agreement.forgetEpochsAfter(metadata.getEpoch());
+        latestMetadata = metadata;
+    }
+
     void observeMetadata(ClusterMetadata metadata) {
         if (latestMetadata != null && !latestMetadata.getIdentity().equals(metadata.getIdentity())) {
             throw new AssertionError("a second cluster was founded: " + metadata.getIdentity());

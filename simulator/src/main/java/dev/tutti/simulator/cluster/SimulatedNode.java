@@ -166,10 +166,14 @@ public final class SimulatedNode implements StartupListener {
     }
 
     public void start() {
+        start(cluster.selectSeeds());
+    }
+
+    public void start(List<SimulatedNode> newSeeds) {
         LOGGER.info("starting {}", this);
         SimulatedProcess newProcess = machine.startProcess();
         process = newProcess;
-        seeds = cluster.selectSeeds();
+        seeds = newSeeds;
         newProcess.setMaxDiskLatencyNanos(cluster.getLayout().maxDiskLatency().toNanos());
         newProcess.addExitListener(this::handleExit);
         newProcess.setFailureHandler(failure -> cluster.handleNodeFailure(this, failure));
@@ -225,7 +229,8 @@ public final class SimulatedNode implements StartupListener {
 
     /** Has the effect of trust-disk on a node whose start waits for an epoch. */
     public CompletableFuture<Void> trustVotesWhileRelocating() {
-        return callOnControlLoop(Objects.requireNonNull(relocatingCluster, "the node is not relocating")::trustVotes);
+        return callOnControlLoop(() -> Objects.requireNonNull(relocatingCluster, "the node is not relocating")
+                .trustVotes(false));
     }
 
     CompletableFuture<ClusterMetadata> proposeWhileRelocating(RingChange.RemoveNode removal) {

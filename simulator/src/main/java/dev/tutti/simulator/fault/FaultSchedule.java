@@ -41,7 +41,9 @@ public final class FaultSchedule {
                 canLoseReplica(cluster.getLayout()) && (profile.favoursOldDisks() || random.nextInt(4) > 0);
         var supervisor = new Supervisor(cluster, timer);
         var faults = new TransientFaults(cluster, timer, supervisor);
-        var operator = isRedundant
+        boolean isGrowing =
+                cluster.getLayout().nodeCount() == 2 && cluster.getLayout().replicationFactor() == 2;
+        var operator = isRedundant || isGrowing
                 ? new OperatorActions(cluster, MIN_REDUNDANT_NODE_COUNT, MIN_REDUNDANT_REPLICATION_FACTOR)
                 : new OperatorActions(cluster, 1, 1);
         enabledFaults.add(atServingNode(operator::compactNode));
@@ -71,6 +73,11 @@ public final class FaultSchedule {
             enableSome(operator::truncateTable, operator::dropColumn, operator::createOrDropKeyspace);
         }
         losses = new ReplicaLossFaults(cluster, timer, supervisor, operator);
+        enableSome(losses::confirmRestart);
+        if (isGrowing) {
+            losses.backUpDisk();
+            enabledFaults.addAll(List.of(operator::joinNodes, losses::restoreBackup));
+        }
         if (isRedundant) {
             enableSome(losses::backUpDisk, () -> {
                 losses.restoreBackup();

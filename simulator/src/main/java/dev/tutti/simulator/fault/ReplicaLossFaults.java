@@ -6,6 +6,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.History;
@@ -56,6 +57,7 @@ final class ReplicaLossFaults {
     private final OperatorActions operator;
     private final RandomGenerator random;
     private final List<Backup> backups = new ArrayList<>();
+    private final List<SimulatedNode> restoredNodes = new ArrayList<>();
     private boolean isReplicaLost;
     private @Nullable SimulatedNode corruptNode;
 
@@ -268,13 +270,26 @@ final class ReplicaLossFaults {
     boolean restoreBackup() {
         backups.removeIf(backup ->
                 backup.node().isLeaving() || cluster.getLatestMetadata().getNodeByDiskId(backup.diskId()) == null);
-        if (backups.isEmpty() || isReplicaLost) {
+        if (backups.isEmpty() || isReplicaLost || !hasRedundantMetadata()) {
             return false;
         }
         Backup backup = backups.get(random.nextInt(backups.size()));
         recordLoss(backup.node());
         restoreImage(backup);
         return true;
+    }
+
+    /** A cluster that began with a sole acceptor has it once all nodes have applied the growth. */
+    private boolean hasRedundantMetadata() {
+        return FaultSchedule.canLoseReplica(cluster.getLayout())
+                || (cluster.getLatestMetadata().getAcceptorIds().size() > 1
+                        && cluster.findUnsettledState(Long.MIN_VALUE).isEmpty());
+    }
+
+    /** Runs trust-disk --not-restored wherever that is true. The checker excuses nothing for it. */
+    void confirmRestart() {
+        cluster.listNodes(node -> node.isServing() && !restoredNodes.contains(node))
+                .forEach(node -> node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
     }
 
     /**
@@ -328,6 +343,7 @@ final class ReplicaLossFaults {
     }
 
     private void restoreDisk(Backup backup, boolean isReboot, boolean isBlockLevel) {
+        restoredNodes.add(backup.node());
         SimulatedMachine machine = backup.node().getMachine();
         LOGGER.info(
                 "restoring the old disk of {}: isReboot={}, isBlockLevel={}", backup.node(), isReboot, isBlockLevel);

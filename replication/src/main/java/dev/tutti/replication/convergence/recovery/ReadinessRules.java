@@ -103,18 +103,14 @@ public final class ReadinessRules {
     }
 
     /**
-     * Returns whether an operator may let the replica answer: it is whole, or no peer can advance its rebuild.
+     * Returns whether no peer can advance the rebuild of the replica, so that an operator may end it.
      *
      * @param requiredHlcTime see {@link #isConfirmedByAllPeers}
      */
-    static boolean canOverride(RangeReplica replica, long requiredHlcTime) {
-        if (replica.isReady() || replica.getPhase() == Phase.BOOTSTRAPPING) {
-            return false;
-        }
-        return replica.getPhase() == Phase.WHOLE
-                || (!replica.isBusy()
-                        && !lacksOldRowsOfPeer(replica)
-                        && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredHlcTime)));
+    static boolean isRebuildExhausted(RangeReplica replica, long requiredHlcTime) {
+        return !replica.isBusy()
+                && !lacksOldRowsOfPeer(replica)
+                && replica.getLinks().stream().noneMatch(link -> canAdvanceRebuild(link, requiredHlcTime));
     }
 
     /** Returns whether an override would make a peer exchange its old rows for the snapshot of this empty copy. */

@@ -4,6 +4,7 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.RingChange.BootstrappedRange;
 import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.UnreadyReplica;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaState;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Promotes replicas once their links allow it, and reports completed bootstraps to the cluster. Confined to the shard's
@@ -173,18 +175,40 @@ public final class ReadinessTracker {
         }
     }
 
+    public List<UnreadyReplica> listUnreadyReplicas() {
+        return listOverrideCandidates().stream().map(this::classifyReplica).toList();
+    }
+
     /** See {@link Convergence#overrideReadReadiness}. */
-    public int overrideReadiness() {
+    public List<UnreadyReplica> overrideReadiness(Predicate<UnreadyReplica> isPermitted) {
         rollbacks.trustEpoch();
-        List<RangeReplica> replicas = table.getReplicas().stream()
-                .filter(replica -> ReadinessRules.canOverride(
-                        replica, context.closedTimestampClock().getHlcTimeBound(replica.getSuspicionNanos())))
-                .toList();
-        for (RangeReplica replica : replicas) {
-            replica.overrideReadiness(context.getRandom());
-            table.getChangedReplicas().add(replica);
+        var overridden = new ArrayList<UnreadyReplica>();
+        for (RangeReplica replica : listOverrideCandidates()) {
+            UnreadyReplica unready = classifyReplica(replica);
+            if (unready.kind() != UnreadyReplica.Kind.REBUILDING && isPermitted.test(unready)) {
+                replica.overrideReadiness(context.getRandom());
+                table.getChangedReplicas().add(replica);
+                overridden.add(unready);
+            }
         }
-        return replicas.size();
+        return overridden;
+    }
+
+    private List<RangeReplica> listOverrideCandidates() {
+        return table.getReplicas().stream()
+                .filter(replica -> !replica.isReady() && replica.getPhase() != Phase.BOOTSTRAPPING)
+                .toList();
+    }
+
+    private UnreadyReplica classifyReplica(RangeReplica replica) {
+        UnreadyReplica.Kind kind = UnreadyReplica.Kind.UNCONFIRMED;
+        if (replica.getPhase() != Phase.WHOLE) {
+            long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(replica.getSuspicionNanos());
+            kind = ReadinessRules.isRebuildExhausted(replica, requiredHlcTime)
+                    ? UnreadyReplica.Kind.INCOMPLETE
+                    : UnreadyReplica.Kind.REBUILDING;
+        }
+        return new UnreadyReplica(replica.keyspace.keyspaceId, replica.range, kind);
     }
 
     private boolean isBootstrapped(RangeReplica replica, long suspicionHlcTime) {

@@ -3,9 +3,7 @@ package dev.tutti.simulator.scenario.diskproof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.replication.DataNode;
 import dev.tutti.replication.request.ConsistencyLevel;
-import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.testkit.junit.ExpectedFailure;
@@ -16,21 +14,6 @@ import org.junit.jupiter.api.Test;
 /** The open bugs of disk proofs that README.md lists. Each test asserts the correct behavior. */
 class DiskProofKnownIssuesTest {
     private static final Duration SETTLE_TIME = Duration.ofSeconds(30);
-
-    @Test
-    @ExpectedFailure("copy after trust-disk")
-    void keepsRowsOfDamagedOnlyCopyAfterTrustDisk() {
-        var scenario = new Scenario(1, 1, 1);
-        SimulatedNode node = scenario.getNode(0);
-        PartitionKey key = scenario.createKey(0);
-        scenario.writeToAll(key, scenario.createValue(0, 1));
-        scenario.damageAllRows(node);
-        scenario.simulation.runFor(SETTLE_TIME);
-
-        scenario.simulation.await(node.call(DataNode::overrideReadReadiness));
-
-        assertThat(scenario.getCopy(node, key)).as("copy after trust-disk").containsExactly(1);
-    }
 
     @Test
     @ExpectedFailure("QUORUM read with all nodes up")

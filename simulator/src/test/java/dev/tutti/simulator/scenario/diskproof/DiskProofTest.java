@@ -9,7 +9,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Endpoint;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.convergence.ReadReadiness;
@@ -68,7 +68,8 @@ class DiskProofTest {
         assertThat(refused).isCompletedExceptionally();
 
         List.of(restored, attester)
-                .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
+                .forEach(node -> scenario.simulation.await(
+                        node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED))));
         scenario.cluster.apply(change);
     }
 
@@ -249,7 +250,8 @@ class DiskProofTest {
         requireSchemaChangeRefusal();
 
         List.of(restored, attester)
-                .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
+                .forEach(node -> scenario.simulation.await(
+                        node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED))));
         assertThat(scenario.readFrom(List.of(restored, attester), key)).containsExactly(1);
         scenario.writeOnlyTo(List.of(restored, attester), key, scenario.createValue(0, 2));
         scenario.cluster.apply(scenario.cluster.createTableChange("albums"));

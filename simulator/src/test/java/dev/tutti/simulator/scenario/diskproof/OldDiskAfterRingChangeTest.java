@@ -7,6 +7,7 @@ import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -230,6 +231,29 @@ class OldDiskAfterRingChangeTest {
                 .isNull();
     }
 
+    /** With these seeds, only the members of the image's epoch can reveal the growth. */
+    @Test
+    void refusesReadFromImageOfClusterWithTwoNodes() {
+        var scenario = new Scenario(1, 2, 1);
+        SimulatedNode restored = scenario.getNode(0);
+        SimulatedNode peer = scenario.getNode(1);
+        var image = restored.getMachine().getDisk().createImage();
+        peer.getMachine().losePower();
+        List<SimulatedNode> joiners = List.of(scenario.cluster.addNode("rack2"), scenario.cluster.addNode("rack3"));
+        joiners.forEach(SimulatedNode::start);
+        scenario.simulation.runFor(SETTLE_TIME);
+        assertThat(joiners).noneMatch(SimulatedNode::isServing);
+        peer.start();
+        scenario.converge();
+
+        scenario.cluster.getNodes().forEach(node -> node.getMachine().losePower());
+        restored.getMachine().getDisk().restore(image);
+        restored.start(List.of(restored, peer));
+        scenario.simulation.runFor(SETTLE_TIME);
+
+        requireRefusalOfAllRanges(scenario, restored);
+    }
+
     /** The stale peer would complete the rebuild. The second start must not forget the epoch in the marker. */
     @Test
     void confirmsNoEpochBelowThatOfMarkerAsOnlyAcceptor() {
@@ -250,7 +274,12 @@ class OldDiskAfterRingChangeTest {
         scenario.simulation.runFor(SETTLE_TIME);
         requireRefusalOfAllRanges(scenario, restored);
 
-        scenario.simulation.await(restored.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(restored.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        scenario.simulation.runFor(SETTLE_TIME);
+        requireRefusalOfAllRanges(scenario, restored);
+
+        scenario.cluster.acceptLossOfEpochsAfter(restored.getMetadata());
+        scenario.simulation.await(restored.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
         scenario.simulation.runFor(SETTLE_TIME);
 
         assertThat(listUnreadyRanges(scenario, restored)).isEmpty();

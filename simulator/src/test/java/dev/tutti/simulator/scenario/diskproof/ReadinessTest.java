@@ -7,6 +7,7 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.ConvergenceStatus.LaggingPeer;
 import dev.tutti.replication.convergence.ReadReadiness;
@@ -102,7 +103,7 @@ class ReadinessTest {
         assertThat(getReadiness(first)).isEqualTo(ReadReadiness.NOT_READY);
         assertThat(getConvergence(first).getStatus().unreadyRanges().getFirst().reason())
                 .contains("waiting for " + third.getAddress());
-        scenario.simulation.await(first.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(first.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
         assertThat(getReadiness(first)).isEqualTo(ReadReadiness.READY);
     }
 

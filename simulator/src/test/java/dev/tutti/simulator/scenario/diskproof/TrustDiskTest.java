@@ -3,7 +3,7 @@ package dev.tutti.simulator.scenario.diskproof;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -118,6 +118,8 @@ class TrustDiskTest {
         if (losesOnlyManifest) {
             corruptManifests(scenario, replaced);
         } else {
+            // The rebooted sole acceptor would wait for the lost disk before it decides the replacement.
+            scenario.simulation.await(damaged.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
             replaceDisk(scenario, replaced);
         }
         if (isRestarted) {
@@ -183,7 +185,7 @@ class TrustDiskTest {
     }
 
     private static void trustDisk(Scenario scenario, SimulatedNode node) {
-        scenario.simulation.await(node.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
     }
 
     private static int countUnreadyRanges(SimulatedNode node) {

@@ -6,7 +6,7 @@ import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.handover.HandoverException;
 import dev.tutti.replication.handover.HandoverException.Result;
 import dev.tutti.replication.request.ConsistencyLevel;
@@ -201,7 +201,7 @@ class HandoverTest {
         scenario.isolateNode(node);
         replacement.start();
         scenario.simulation.runUntil(replacement::isServing);
-        scenario.simulation.await(replacement.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(replacement.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
 
         assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
         assertThat(scenario.readAtAll(key)).containsExactly(1);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import java.time.Duration;
@@ -71,7 +71,8 @@ class LostAcceptorTest {
         scenario.simulation.runFor(OUTAGE_DURATION);
         scenario.cluster
                 .getNodes()
-                .forEach(node -> scenario.simulation.await(node.call(DataNode::overrideReadReadiness)));
+                .forEach(node -> scenario.simulation.await(
+                        node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED))));
         scenario.cluster.apply(new RingChange.RemoveNode(lostNodeId));
 
         scenario.converge();

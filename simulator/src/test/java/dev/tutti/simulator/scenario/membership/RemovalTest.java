@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import java.time.Duration;
@@ -38,7 +38,7 @@ class RemovalTest {
         scenario.simulation.runUntil(restarted::isServing);
         if (isDiskTrusted) {
             scenario.simulation.runFor(SETTLE_TIME);
-            scenario.simulation.await(restarted.call(DataNode::overrideReadReadiness));
+            scenario.simulation.await(restarted.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
         }
 
         requireRefusal();
@@ -61,7 +61,7 @@ class RemovalTest {
 
         requireRefusal();
 
-        scenario.simulation.await(restarted.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(restarted.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
         requireRemoval();
     }
 

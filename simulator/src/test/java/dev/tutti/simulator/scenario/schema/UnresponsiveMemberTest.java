@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -225,7 +225,8 @@ class UnresponsiveMemberTest {
         startNodes(second, unresponsive);
         assertThat(execute(unresponsive, ONE, SELECT).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
 
-        scenario.simulation.await(unresponsive.call(DataNode::overrideReadReadiness));
+        scenario.simulation.await(
+                unresponsive.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
         scenario.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(execute(unresponsive, ONE, SELECT).values()).containsExactly(1);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.MessageType;
-import dev.tutti.replication.DataNode;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
@@ -75,7 +75,8 @@ class RebuildTest {
         twoReplicas.simulation.runFor(Duration.ofSeconds(20));
         assertThat(twoReplicas.countRebuiltRanges(rebuilding)).isPositive();
         if (isSourceDamaged) {
-            nodes.forEach(node -> twoReplicas.simulation.await(node.call(DataNode::overrideReadReadiness)));
+            nodes.forEach(node -> twoReplicas.simulation.await(
+                    node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS))));
         }
         twoReplicas.converge();
         nodes.forEach(node -> twoReplicas.simulation.await(node.call(dataNode -> dataNode.repair(true))));

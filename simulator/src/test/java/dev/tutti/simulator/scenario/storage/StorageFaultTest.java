@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.DiskOverride;
 import dev.tutti.simulator.cluster.SimulatedCluster;
 import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.model.Atom;
@@ -121,7 +122,7 @@ class StorageFaultTest {
         single.simulation.runFor(Duration.ofSeconds(10));
 
         var _ = catchThrowable(() -> single.compact(owner));
-        single.simulation.await(owner.getDataNode().overrideReadReadiness());
+        single.simulation.await(owner.getDataNode().trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS));
         single.simulation.runFor(Duration.ofSeconds(10));
         single.compact(owner);
 
