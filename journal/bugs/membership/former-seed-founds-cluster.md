@@ -14,3 +14,5 @@ A model-run test of that fix found that a younger cluster's probe stopped the ol
 **Cost.** One call per second from each acceptor to each such seed. A separate cluster at that address needs another name, or its removal from the seeds.
 
 **Tests.** `AcceptorDiskTest.stopsSoleSeedThatIsEmptiedAfterItHasLeft` and `keepsFounderRunningWhenYoungerClusterNamesItAsSeed`.
+
+**Superseded** by [explicit founding](../../design/explicit-founding.md). No probe stops a node any more.

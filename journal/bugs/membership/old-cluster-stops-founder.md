@@ -13,3 +13,5 @@ younger one. Probes now carry the name. Any other node logs the sender once.
 **Cost.** A second cluster that was founded by several emptied seeds, or that another node has already joined, is only warned of.
 
 **Test.** `MembershipTest.keepsFounderOfEstablishedClusterRunningBesideLeftoverOfOlderOne`.
+
+**Superseded** by [explicit founding](../../design/explicit-founding.md). No probe stops a node any more.

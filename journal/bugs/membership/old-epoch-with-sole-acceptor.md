@@ -1,4 +1,4 @@
-# An epoch from a cluster of one or two nodes confirmed itself (partly open)
+# An epoch from a cluster of one or two nodes confirmed itself
 
 **Found by** a model-run test of [the fix for only copies](../disk-proofs/old-disk-from-factor-one.md), on real processes.
 
@@ -20,10 +20,11 @@ With a damaged vote it also waited for a peer that needed its metadata; that pee
 
 Waiting for every seed that is no member was rejected. The metadata keeps no former addresses, so a cluster that had shrunk or moved would be unavailable after each reboot.
 
-**What no fix can cover.** After a reboot, with seeds that the small cluster could have had, the node and its only peer see exactly what they would after an ordinary reboot of that cluster.
+**What this fix did not cover.** After a reboot, with seeds that the small cluster could have had, the node and its only peer see exactly what they would after an ordinary reboot of that cluster.
 A copied directory looks like one that was moved to another disk.
 
 **Cost.** A small cluster whose seeds name nodes that have yet to join waits for them after a reboot, or for `trust-disk`. An only acceptor that loses metadata, vote and marker needs `recover-metadata`.
 
 **Tests.** `AcceptorDiskTest`, and `refusesReadFromImageOfClusterWithOneNode` and `confirmsNoEpochBelowThatOfMarkerAsOnlyAcceptor` in `OldDiskAfterRingChangeTest`.
-In `ClusterKnownIssuesTest`, `confirmsNoEpochFromImageOfSoleSeedThatWasAlone` and `confirmsNoEpochFromImageOfTwoNodesBesideStalePeer` show what remains.
+
+[A later design](../../design/sole-acceptor-growth.md) closes the case of two nodes, and shows that the case of one cannot be closed.

@@ -11,7 +11,9 @@ seeds, in a cluster of six, it served the second cluster indefinitely. So did se
 
 A model-run test of that fix found that members that are down were probed only in turn, so that three emptied seeds could outlast the wait. Each such neighbour is now probed in every interval.
 
-**What no fix can cover.** While it is cut off, the node has the same empty disk, options and messages as a first start, which must found a cluster. Only an explicit option for
+**Superseded** by [explicit founding](../../design/explicit-founding.md), which closes the cases below and deletes this fix and its tests.
+
+**What this fix could not cover.** While it is cut off, the node has the same empty disk, options and messages as a first start, which must found a cluster. Only an explicit option for
 founding could separate them, and that would break every documented first start. The marker in memory cannot either: a reboot erases it, and an operator who
 empties the directories to begin again leaves the same one. Two or three seeds make the case rare.
 A second cluster with several nodes and a keyspace is only warned of, since the older one [may be a leftover](old-cluster-stops-founder.md).

@@ -12,3 +12,5 @@ it served the second one.
 **Cost.** None.
 
 **Tests.** `MembershipTest.stopsFounderOfSecondClusterThatRestartsWithSeedOfFirstOne`.
+
+**Superseded** by [explicit founding](../../design/explicit-founding.md). No probe stops a node any more.
