@@ -226,7 +226,7 @@ public final class DataNode {
         return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
                 shard.coordinator().getStatistics(),
                 shard.context().convergence().getStatus(),
-                shard.context().storage().getStatistics(),
+                shard.context().storageMaintenance().getStatistics(),
                 controller.getShare())));
     }
 
@@ -237,15 +237,15 @@ public final class DataNode {
 
     /** Returns what the files of each shard hold of each table id. */
     public CompletableFuture<List<Map<Integer, TableSize>>> estimateTableSizes() {
-        return callOnShards(shard -> shard.context().storage().estimateTableSizes());
+        return callOnShards(shard -> shard.context().storageMaintenance().estimateTableSizes());
     }
 
     public CompletableFuture<?> flush() {
-        return callOnShards(shard -> shard.context().storage().flush());
+        return callOnShards(shard -> shard.context().storageMaintenance().flush());
     }
 
     public CompletableFuture<?> compact() {
-        return callOnShards(shard -> shard.context().storage().compact());
+        return callOnShards(shard -> shard.context().storageMaintenance().compact());
     }
 
     /** See {@link dev.tutti.replication.convergence.Convergence#repairNow}. */
@@ -271,7 +271,7 @@ public final class DataNode {
     public CompletableFuture<?> close() {
         return callOnShards(shard -> {
             shard.context().convergence().stop();
-            return shard.context().storage().close();
+            return shard.context().storageMaintenance().close();
         });
     }
 

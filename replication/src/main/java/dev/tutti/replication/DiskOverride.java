@@ -57,7 +57,7 @@ public final class DiskOverride {
     }
 
     public CompletableFuture<OverrideReport> run() {
-        return collectFromShards(shard -> shard.storage()
+        return collectFromShards(shard -> shard.storageHealth()
                         .recoverDamagedBlocks()
                         .thenApply(_ -> shard.convergence().listUnreadyReplicas()))
                 .thenCompose(unready -> cluster.inspectMetadata().thenCompose(trust -> overrideAll(unready, trust)));

@@ -7,7 +7,11 @@ import dev.tutti.core.runtime.Transport;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.replication.scheduler.PacedScheduler;
+import dev.tutti.storage.PartitionStore;
 import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageHealth;
+import dev.tutti.storage.StorageMaintenance;
+import dev.tutti.storage.TransferStore;
 
 /** The services of one shard, all confined to loop except cluster. */
 public record ShardContext(
@@ -17,8 +21,24 @@ public record ShardContext(
         ClusterService cluster,
         ShardMetadata metadata,
         PacedScheduler scheduler,
-        StorageEngine storage,
+        StorageEngine engine,
         Convergence convergence) {
+
+    public PartitionStore storage() {
+        return engine;
+    }
+
+    public TransferStore transferStore() {
+        return engine;
+    }
+
+    public StorageMaintenance storageMaintenance() {
+        return engine;
+    }
+
+    public StorageHealth storageHealth() {
+        return engine;
+    }
 
     public ReplicaEligibility eligibility() {
         return convergence.getEligibility();

@@ -4,14 +4,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SortedMap;
 
-/** Derives a shard's values of {@link StorageEngine#putState} when the node's shard count changes. */
+/** Derives a shard's values of {@link PartitionStore#putState} when the node's shard count changes. */
 @FunctionalInterface
 public interface StateResharder {
     /**
      * What the shards held before the change.
      *
      * @param states by old shard index
-     * @param logPosition see {@link StorageEngine#getRecoveredPosition}
+     * @param logPosition see {@link StorageHealth#getRecoveredPosition}
      */
     record OldShards(List<SortedMap<String, byte[]>> states, long logPosition) {}
 

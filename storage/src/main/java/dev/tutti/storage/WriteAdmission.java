@@ -1,6 +1,6 @@
 package dev.tutti.storage;
 
-/** Whether {@link StorageEngine#write} took a mutation. Only an accepted one can ever appear. */
+/** Whether {@link PartitionStore#write} took a mutation. Only an accepted one can ever appear. */
 public enum WriteAdmission {
     ACCEPTED,
     /** The log, flushes or compaction are too far behind. */

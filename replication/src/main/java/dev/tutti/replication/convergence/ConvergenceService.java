@@ -133,10 +133,10 @@ public final class ConvergenceService implements Convergence {
     @Override
     public CompletableFuture<Void> start() {
         CompletableFuture<Void> startRecord = rollbacks.recordStart();
-        StorageEngine storage = context.storage();
-        storage.setRetentionPolicySource(purgeRules::createRetentionPolicy);
-        storage.setDamageListener(damage -> context.requireSuccessUnlessClosed(discarder.handleDamage(damage)));
-        DamageReport damage = storage.getDamage();
+        context.storageMaintenance().setRetentionPolicySource(purgeRules::createRetentionPolicy);
+        context.storageHealth()
+                .setDamageListener(damage -> context.requireSuccessUnlessClosed(discarder.handleDamage(damage)));
+        DamageReport damage = context.storageHealth().getDamage();
         // Acknowledging damage may wait for disk space, and nothing below depends on it.
         context.requireSuccessUnlessClosed(damage == null ? store.saveReplicas(table) : discarder.handleDamage(damage));
         return startRecord

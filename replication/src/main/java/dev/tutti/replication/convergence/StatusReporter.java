@@ -172,7 +172,8 @@ record StatusReporter(
             reason +=
                     "; this copy is empty, so `tutti trust-disk --accept-data-loss` applies only to the other rebuilding replica";
         }
-        if (replica.getState() == ReplicaState.UNCONFIRMED && context.storage().isDiskFull()) {
+        if (replica.getState() == ReplicaState.UNCONFIRMED
+                && context.storageHealth().isDiskFull()) {
             reason +=
                     "; the disk is too full to pull them, so add space or nodes, or run `tutti trust-disk --not-restored` if it is no old copy";
         }

@@ -27,7 +27,7 @@ public final class HealthProtocol {
                 .register(
                         IS_DISK_FULL,
                         (_, _) -> CompletableFuture.completedFuture(
-                                shard.storage().isDiskFull()));
+                                shard.storageHealth().isDiskFull()));
         shard.rpc().register(LIST_READY_RANGES, (_, query) -> {
             var ranges = new BitSet();
             for (int range = shard.metadata().refresh().getRangeCount() - 1; range >= 0; range--) {

@@ -141,7 +141,7 @@ public final class CutParticipant {
                     .schedule(
                             request.suspensionTimeoutNanos(),
                             () -> hasTimedOut = barrier.resumeRanges(request.cutId()));
-            scanners = shard.storage().openFrozenScanners(scans);
+            scanners = shard.transferStore().openFrozenScanners(scans);
             validation = scanners.thenRun(() -> scopes.forEach(CutParticipant.this::checkScope));
         }
 

@@ -97,7 +97,7 @@ final class ShardCapture {
     private CompletableFuture<SavedView> captureConsistentView(int attemptCount) {
         var cut = new ConsistentCut(shard, selection, request.tables());
         long timeoutNanos = Math.min(attemptCount * SUSPENSION_TIMEOUT_STEP_NANOS, MAX_SUSPENSION_TIMEOUT_NANOS);
-        return shard.storage().flush().thenCompose(_ -> linkFiles(1)).thenCompose(view -> {
+        return shard.storageMaintenance().flush().thenCompose(_ -> linkFiles(1)).thenCompose(view -> {
             ViewFileWriter writer =
                     links.createWriter(partName, view, shard.loop().getRandom().nextLong());
             return replaceView(cut.addRecentWrites(view, writer, timeoutNanos), writer)
@@ -114,11 +114,11 @@ final class ShardCapture {
     }
 
     private CompletableFuture<SavedView> linkFiles(int attemptCount) {
-        if (shard.storage().getDamage() != null || getRebuiltRangeCount() != rebuiltRangeCount) {
+        if (shard.storageHealth().getDamage() != null || getRebuiltRangeCount() != rebuiltRangeCount) {
             throw new SnapshotException("this replica found damage, or began a rebuild, during the snapshot");
         }
         scans = selection.stream().map(this::createScan).toList();
-        CapturedView captured = shard.storage().captureView(scans, partName);
+        CapturedView captured = shard.transferStore().captureView(scans, partName);
         return shard.loop()
                 .submitBlocking(WorkClass.BACKGROUND, () -> {
                     links.linkPart(partName, captured);

@@ -142,14 +142,15 @@ final class DeletionImporter {
         }
 
         boolean hasSpace() {
-            return !context.storage().isDiskFull() || context.storage().admitsRepairedDeletions(hasData);
+            return !context.storageHealth().isDiskFull()
+                    || context.storageHealth().admitsRepairedDeletions(hasData);
         }
 
         /** Tombstones of cells do not justify data, since an insert of a null or a collection writes them. */
         boolean isAdmitted() {
             return !isRefused
                     && hasSpace()
-                    && (deletesRows || !hasData || !context.storage().isDiskFull());
+                    && (deletesRows || !hasData || !context.storageHealth().isDiskFull());
         }
     }
 }

@@ -29,16 +29,16 @@ public final class LocalScan {
                 .getMemory()
                 .callReserved(
                         MemoryPool.BACKGROUND,
-                        TransferMemory.computeScanReservation(context.storage(), request, 0),
+                        TransferMemory.computeScanReservation(context.transferStore(), request, 0),
                         () -> {
                             var scan = new LocalScan(
-                                    context.storage().openScanner(request),
+                                    context.transferStore().openScanner(request),
                                     context.settings().pageBytes());
                             return Futures.repeatWhile(
                                             context.loop(), () -> context.runBlocking(purpose, scan::readSlice))
                                     .whenComplete((_, _) -> scan.scanner.close());
                         })
-                .thenCompose(_ -> context.storage().repairFooters(request));
+                .thenCompose(_ -> context.transferStore().repairFooters(request));
     }
 
     /** Returns whether rows may remain. */

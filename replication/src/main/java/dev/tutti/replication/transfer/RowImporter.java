@@ -78,7 +78,7 @@ final class RowImporter implements WriteCallback {
 
     /** Returns whether the disk has no space for batch, but the transfer may bring deletions that free some. */
     boolean isLimitedToDeletions(RowBatch batch) {
-        return context.storage().isDiskFull()
+        return context.storageHealth().isDiskFull()
                 && !commitsAtOnce
                 && scope.purpose() != Purpose.BOOTSTRAP
                 && !mayUseDiskReserve(receivedBytes + batch.sizeBytes());
@@ -130,20 +130,20 @@ final class RowImporter implements WriteCallback {
 
     private Ingest getIngest() {
         if (ingest == null) {
-            ingest = context.storage().beginIngest(scope.getRangeSet());
+            ingest = context.transferStore().beginIngest(scope.getRangeSet());
         }
         return ingest;
     }
 
     private void checkDiskSpace() {
-        if (context.storage().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve(receivedBytes))) {
+        if (context.storageHealth().isDiskFull() && (commitsAtOnce || !mayUseDiskReserve(receivedBytes))) {
             throw new TransferException("the disk is full");
         }
     }
 
     /** Reads must not fail on a full disk, but the second half of its reserve is for deletions and their compaction. */
     private boolean mayUseDiskReserve(long transferBytes) {
-        return context.storage().admitsRepairedDeletions(true)
+        return context.storageHealth().admitsRepairedDeletions(true)
                 && (scope.purpose() == Purpose.READ_REPAIR
                         || (scope.purpose().isUrgent()
                                 && transferBytes <= context.settings().maxLoggedBytes()));

@@ -46,7 +46,7 @@ final class ScopedScanner implements AutoCloseable {
     private long minHlcTime;
 
     ScopedScanner(TransferContext context, TransferScope scope) {
-        this(context, scope, context.storage().openScanner(scope.toScanRequest()));
+        this(context, scope, context.transferStore().openScanner(scope.toScanRequest()));
     }
 
     /** @param scanner returns what {@link TransferScope#toScanRequest} selects, or a part of it */

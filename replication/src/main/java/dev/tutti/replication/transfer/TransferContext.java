@@ -5,7 +5,10 @@ import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.WorkClass;
+import dev.tutti.storage.PartitionStore;
 import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageHealth;
+import dev.tutti.storage.TransferStore;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,10 +17,22 @@ public record TransferContext(
         TransferSettings settings,
         EventLoop loop,
         Rpc rpc,
-        StorageEngine storage,
+        StorageEngine engine,
         BackgroundScheduler scheduler,
         int rangeCount,
         TransferCounters counters) {
+    public PartitionStore storage() {
+        return engine;
+    }
+
+    public TransferStore transferStore() {
+        return engine;
+    }
+
+    public StorageHealth storageHealth() {
+        return engine;
+    }
+
     /** Runs a slice off the loop. It is paced unless a client waits for it. */
     <T> CompletableFuture<T> runBlocking(Purpose purpose, Callable<T> slice) {
         return purpose.isUrgent()

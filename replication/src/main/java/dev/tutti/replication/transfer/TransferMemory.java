@@ -4,7 +4,7 @@ import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.memory.Reservation;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ScanRequest;
-import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.TransferStore;
 import java.util.concurrent.CompletableFuture;
 
 /** The memory of one end of a transfer. Confined to the shard's event loop. */
@@ -28,7 +28,7 @@ public final class TransferMemory {
      * fails before the other end would give up, since memory granted later would be held for nobody.
      */
     CompletableFuture<Void> reserveScan(TransferScope scope, long furtherBytes) {
-        return reserveBytes(computeScanReservation(context.storage(), scope.toScanRequest(), furtherBytes));
+        return reserveBytes(computeScanReservation(context.transferStore(), scope.toScanRequest(), furtherBytes));
     }
 
     /** Like {@link #reserveScan}, for memory whose size is known. */
@@ -45,7 +45,7 @@ public final class TransferMemory {
     }
 
     /** Returns what a scan that holds furtherBytes of its own must reserve, which is 0 unless its rows are large. */
-    public static long computeScanReservation(StorageEngine storage, ScanRequest request, long furtherBytes) {
+    public static long computeScanReservation(TransferStore storage, ScanRequest request, long furtherBytes) {
         try (PartitionScanner probe = storage.openScanner(request)) {
             return computeReservation(probe.estimateMemoryBytes() + furtherBytes);
         }

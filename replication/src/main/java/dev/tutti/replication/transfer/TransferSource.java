@@ -62,7 +62,7 @@ public final class TransferSource {
     /**
      * Opens a session over at least everything that is visible now.
      *
-     * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
+     * @param minShippedBytes see {@link dev.tutti.storage.TransferStore#openExport}
      * @param acceptsEmptyPages false if the receiver takes a page without rows for the last one
      * @param sendsWholePartitions see {@link Page#selectRows}
      * @param isValid checked after each page is read; false ends the session with a failure
@@ -211,7 +211,7 @@ public final class TransferSource {
 
             purpose = scope.purpose();
             export = minShippedBytes != NO_SHIPPING && scope.selectsAllAtoms()
-                    ? context.storage().openExport(scope.toScanRequest(), minShippedBytes)
+                    ? context.transferStore().openExport(scope.toScanRequest(), minShippedBytes)
                     : null;
             PartitionScanner rows = export == null ? openScanner : export.getScanner();
             scanner = rows == null ? new ScopedScanner(context, scope) : new ScopedScanner(context, scope, rows);
@@ -258,7 +258,7 @@ public final class TransferSource {
                     })
                     .thenApply(bytes -> {
                         context.counters().sentRowBytes += bytes.length;
-                        return new FileResponse(bytes, context.storage().getDurablePosition());
+                        return new FileResponse(bytes, context.storageHealth().getDurablePosition());
                     });
         }
 
@@ -271,7 +271,7 @@ public final class TransferSource {
                 recordPage(content.next());
             }
             return new PageResponse(
-                    content.rows(), compressedBytes, context.storage().getDurablePosition(), content.next());
+                    content.rows(), compressedBytes, context.storageHealth().getDurablePosition(), content.next());
         }
 
         void recordPage(PageSummary summary) {

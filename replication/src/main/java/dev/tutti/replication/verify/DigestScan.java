@@ -64,8 +64,8 @@ final class DigestScan {
                 .getMemory()
                 .callReserved(
                         MemoryPool.BACKGROUND,
-                        TransferMemory.computeScanReservation(shard.storage(), scope, 0),
-                        () -> scanPage(shard, request, shard.storage().openScanner(scope)));
+                        TransferMemory.computeScanReservation(shard.transferStore(), scope, 0),
+                        () -> scanPage(shard, request, shard.transferStore().openScanner(scope)));
     }
 
     private static CompletableFuture<DigestPage> scanPage(

@@ -74,7 +74,7 @@ class TransferTest {
         simulation.await(pull(ALL_ATOMS, _ -> {}));
 
         assertThat(hashRows(receiver)).hasSize(2_000).isEqualTo(hashRows(sender));
-        assertThat(receiver.storage().getStatistics().writeCount()).isZero();
+        assertThat(receiver.engine().getStatistics().writeCount()).isZero();
     }
 
     @ParameterizedTest
@@ -179,7 +179,7 @@ class TransferTest {
         simulation.await(pull(scope, _ -> {}));
 
         assertThat(hashRows(receiver)).isEqualTo(hashRows(sender));
-        assertThat(receiver.storage().getStatistics().writeCount())
+        assertThat(receiver.engine().getStatistics().writeCount())
                 .isBetween(1L, (long) SETTINGS.maxLoggedBytes() / VALUE_BYTES);
     }
 
@@ -268,7 +268,7 @@ class TransferTest {
         assertThat(disks.getLast().listFiles())
                 .noneMatch(file -> file.toString().endsWith(".sst"));
         assertThatThrownBy(() -> simulation.await(pull(ALL_ATOMS, _ -> {}))).hasMessageContaining("unreadable");
-        simulation.runUntil(() -> sender.storage().getDamage() != null);
+        simulation.runUntil(() -> sender.storageHealth().getDamage() != null);
     }
 
     @Test
@@ -332,11 +332,11 @@ class TransferTest {
                 IntStream.range(0, 3_500)
                         .mapToObj(index -> createElement(index, isLive.test(index) ? 30 : 10))
                         .toList());
-        simulation.await(sender.storage().flush());
+        simulation.await(sender.engine().flush());
         write(sender, List.of(createDelete(0, COLLECTION_ROW_KEY, 20)));
         TransferScope scope = createScope(minHlcTime, minHlcTime);
 
-        PartitionScanner stored = sender.storage().openScanner(scope.toScanRequest());
+        PartitionScanner stored = sender.transferStore().openScanner(scope.toScanRequest());
         try (var scanner = new ScopedScanner(sender, scope, stored)) {
             for (long readBytes = 0; scanner.nextRowOrPause(); readBytes = stored.getReadBytes()) {
                 assertThat(stored.getReadBytes() - readBytes)
@@ -379,7 +379,7 @@ class TransferTest {
             random.nextBytes(value);
             write(sender, List.of(createWrite(partition, 0, 10, value)));
         }
-        simulation.await(sender.storage().flush());
+        simulation.await(sender.engine().flush());
         receiverSliceDelay = SETTINGS.timeout().multipliedBy(3).dividedBy(4);
 
         simulation.await(pull(ALL_ATOMS, _ -> {}));
@@ -509,7 +509,7 @@ class TransferTest {
 
     private void startSlowPullOfLargeRow() {
         write(sender, List.of(createWrite(0, 0, 10, new byte[8 << 20])));
-        simulation.await(sender.storage().flush());
+        simulation.await(sender.engine().flush());
         receiverSliceDelay = SETTINGS.timeout().multipliedBy(2);
         CompletableFuture<Void> slowPull = pull(ALL_ATOMS, _ -> {});
         simulation.runFor(SETTINGS.timeout().dividedBy(2));
@@ -519,7 +519,7 @@ class TransferTest {
 
     private void fillReceiverDisk(long freeBytes) {
         disks.getLast().setCapacityBytes(disks.getLast().getUsedBytes() + freeBytes);
-        simulation.runUntil(receiver.storage()::isDiskFull);
+        simulation.runUntil(receiver.storageHealth()::isDiskFull);
     }
 
     private void writeRows(TransferContext shard, int partition, int rowCount) {
@@ -577,13 +577,13 @@ class TransferTest {
             }
         };
         return new TransferContext(
-                SETTINGS, shard.loop(), shard.rpc(), shard.storage(), scheduler, RANGE_COUNT, shard.counters());
+                SETTINGS, shard.loop(), shard.rpc(), shard.engine(), scheduler, RANGE_COUNT, shard.counters());
     }
 
     private void writeFileAndMemtable() {
         minShippedBytes = 0;
         writePartitions(sender, 10_000, _ -> true);
-        simulation.await(sender.storage().flush());
+        simulation.await(sender.engine().flush());
         writePartitions(sender, 11_000, index -> index >= 10_000);
     }
 

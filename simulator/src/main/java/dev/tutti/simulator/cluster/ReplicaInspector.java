@@ -66,7 +66,7 @@ public final class ReplicaInspector {
         for (SimulatedNode node : nodes) {
             for (int shard = 0; shard < node.getShardCount(); shard++) {
                 try (PartitionScanner scanner =
-                        node.getDataNode().getShard(shard).storage().openScanner(request)) {
+                        node.getDataNode().getShard(shard).transferStore().openScanner(request)) {
                     addPartitions(node.getNodeId(), scanner);
                 }
             }

@@ -34,7 +34,7 @@ public record NodeStorage(
 
     /**
      * Recovers the engines, or creates empty ones. Each is confined to its shard's loop. Damage does not fail the
-     * result: see {@link StorageEngine#getDamage}. Closing the last engine closes the log.
+     * result: see {@link dev.tutti.storage.StorageHealth#getDamage}. Closing the last engine closes the log.
      *
      * @param resharder used if the directory has another shard count, which then changes first
      */

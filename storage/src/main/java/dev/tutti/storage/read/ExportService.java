@@ -41,7 +41,7 @@ public final class ExportService {
         this.settings = settings;
     }
 
-    /** See {@link dev.tutti.storage.StorageEngine#openExport}. */
+    /** See {@link dev.tutti.storage.TransferStore#openExport}. */
     public Export openExport(ScanRequest request, long minShippedBytes) {
         var selection = new KeySelection(request, settings.rangeCount());
         boolean mayShip = selection.includesAllHlcTimes()

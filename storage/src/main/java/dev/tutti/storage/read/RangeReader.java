@@ -47,7 +47,7 @@ final class RangeReader {
         this.rangeCount = rangeCount;
     }
 
-    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. The result is valid only if the plan is complete. */
+    /** See {@link dev.tutti.storage.PartitionStore#listPartitions}. The result is valid only if the plan is complete. */
     ReadResult read(ReadCommand command, RangeScanScope scope, View view) {
         MergedPartitions partitions =
                 openPartitions(KeySelection.selectRangesAfter(command.key(), scope.ranges(), rangeCount), view);

@@ -108,7 +108,7 @@ public final class ReadService {
         callback.onResult(result);
     }
 
-    /** See {@link dev.tutti.storage.StorageEngine#listPartitions}. */
+    /** See {@link dev.tutti.storage.PartitionStore#listPartitions}. */
     public void listPartitions(ReadCommand command, RangeScanScope scope, ReadCallback callback) {
         if (!checkReadable(damage.checkRanges(scope.ranges()), callback)) {
             return;

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
  * @param paths per file of view; a compaction may delete it at any time
  */
 public record CapturedView(SavedView view, List<Path> paths) {
-    /** See {@link dev.tutti.storage.StorageEngine#captureView}. Call it on the engine's loop. */
+    /** See {@link dev.tutti.storage.TransferStore#captureView}. Call it on the engine's loop. */
     public static CapturedView capture(
             FileCatalog catalog, FileStore store, List<ScanRequest> requests, String namePrefix) {
         Manifest manifest = catalog.getManifest();

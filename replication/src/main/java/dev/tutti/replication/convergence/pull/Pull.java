@@ -96,7 +96,7 @@ public final class Pull {
     /** Shipped files are not compared with local rows, so they pay only for a snapshot that is mostly missing here. */
     private long computeMinShippedBytes(TransferScope scope) {
         return links.stream().allMatch(link -> link.replica.getStep() == ReplicaState.Step.SNAPSHOT)
-                ? 2 * context.storage().estimateBytes(scope.toScanRequest())
+                ? 2 * context.transferStore().estimateBytes(scope.toScanRequest())
                 : TransferSource.NO_SHIPPING;
     }
 

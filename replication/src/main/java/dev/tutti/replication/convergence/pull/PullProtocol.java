@@ -21,7 +21,7 @@ final class PullProtocol {
      * @param scope its minHlcTimes are those up to which the receiver is complete
      * @param syncedHlcTimes the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
-     * @param minShippedBytes see {@link dev.tutti.storage.StorageEngine#openExport}
+     * @param minShippedBytes see {@link dev.tutti.storage.TransferStore#openExport}
      * @param acceptsEmptyPages see {@link dev.tutti.replication.transfer.TransferSource#open}
      */
     record PullRequest(

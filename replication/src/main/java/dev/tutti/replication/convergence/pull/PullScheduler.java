@@ -366,7 +366,7 @@ public final class PullScheduler {
     }
 
     private void delayPullsIfDiskIsFull(PeerShard peer, long attemptNanos) {
-        if (context.storage().isDiskFull()) {
+        if (context.storageHealth().isDiskFull()) {
             long tickNanos = context.settings().getTickNanos();
             peer.delayPullsUntil(context.getNowNanos()
                     + Math.clamp(

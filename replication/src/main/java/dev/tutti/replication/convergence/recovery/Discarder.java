@@ -73,10 +73,10 @@ public final class Discarder {
     }
 
     private void recordLossIfStorageIsEmpty() {
-        StorageStatistics statistics = context.storage().getStatistics();
+        StorageStatistics statistics = context.storageMaintenance().getStatistics();
         if (statistics.fileCount() == 0
                 && statistics.memtableBytes() == 0
-                && !context.storage().hasUnreadableFiles()) {
+                && !context.storageHealth().hasUnreadableFiles()) {
             table.getReplicas().forEach(RangeReplica::recordLossOfAllRows);
         }
     }
@@ -97,7 +97,8 @@ public final class Discarder {
                 keyspace.getReplicas().forEach(replica -> keyspace.obsoleteRanges.clear(replica.range));
             }
         }
-        return store.saveReplicas(table).thenCompose(_ -> context.storage().acknowledgeDamage(damage));
+        return store.saveReplicas(table)
+                .thenCompose(_ -> context.storageHealth().acknowledgeDamage(damage));
     }
 
     /** A table that the metadata does not know yet may belong to any keyspace. */
@@ -113,23 +114,23 @@ public final class Discarder {
 
     /** Drops unreadable files once every range is whole again, through a rebuild or the operator's override. */
     public void quarantineUnreadableFilesIfRebuilt() {
-        if (context.storage().hasUnreadableFiles()
-                && context.storage().getDamage() == null
+        if (context.storageHealth().hasUnreadableFiles()
+                && context.storageHealth().getDamage() == null
                 && !table.getReplicas().isEmpty()
                 && table.getReplicas().stream().allMatch(replica -> replica.getPhase() == ReplicaState.Phase.WHOLE)) {
-            context.storage().quarantineUnreadableFiles();
+            context.storageHealth().quarantineUnreadableFiles();
         }
     }
 
     /** Deletes quarantined files from a full disk, unless they may hold the last copy of a range. */
     public void releaseQuarantinedFilesIfNeeded() {
-        if (context.storage().isDiskFull()
-                && context.storage().hasQuarantinedFiles()
+        if (context.storageHealth().isDiskFull()
+                && context.storageHealth().hasQuarantinedFiles()
                 && !table.getReplicas().isEmpty()
                 && table.getReplicas().stream()
                         .allMatch(replica -> replica.getLinks().stream()
                                 .anyMatch(link -> link.isReportedAs(SourceFlags.WHOLE) && link.peer.isReachable()))) {
-            context.storage().releaseQuarantinedFiles();
+            context.storageHealth().releaseQuarantinedFiles();
         }
     }
 
@@ -279,7 +280,7 @@ public final class Discarder {
 
     private void runDiscard(KeyspaceReplicas keyspace, BitSet ranges, long maxHlcTime, Consumer<Boolean> listener) {
         isRunning = true;
-        var discard = context.storage()
+        var discard = context.storageMaintenance()
                 .discard(context.getTableIds(keyspace.keyspaceId), ranges, maxHlcTime)
                 .handle((_, failure) -> {
                     isRunning = false;

@@ -11,7 +11,7 @@ import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
-import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.StorageHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -112,7 +112,7 @@ public final class RollbackDetector {
     }
 
     private void trackPositions(String prefix) {
-        StorageEngine storage = context.storage();
+        StorageHealth storage = context.storageHealth();
         DiskMarker.Slot log = disk.getMarker().trackPosition(prefix + "/log", storage.getRecoveredPosition());
         DiskMarker.Slot manifest =
                 disk.getMarker().trackPosition(prefix + "/manifest", storage.getManifestGeneration());
@@ -126,7 +126,7 @@ public final class RollbackDetector {
         history = recoveredHistory.startBoot(
                 bootId,
                 new BootHistory.Recovery(
-                        context.storage().getRecoveredPosition(),
+                        context.storageHealth().getRecoveredPosition(),
                         uptimeMillis,
                         verdict == MarkerVerdict.INTACT,
                         disk.getFileIdentity()));
@@ -143,7 +143,7 @@ public final class RollbackDetector {
     }
 
     public ObservedLogPosition getDurablePosition() {
-        return history.createObservedPosition(context.storage().getDurablePosition(), getUptimeMillis());
+        return history.createObservedPosition(context.storageHealth().getDurablePosition(), getUptimeMillis());
     }
 
     /** Logs for how long this start has run, which tells the next one how old a peer's observed log position is. */

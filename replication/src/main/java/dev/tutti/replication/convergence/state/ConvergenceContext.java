@@ -12,8 +12,11 @@ import dev.tutti.core.runtime.RpcException;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferException;
-import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.PartitionStore;
 import dev.tutti.storage.StorageException;
+import dev.tutti.storage.StorageHealth;
+import dev.tutti.storage.StorageMaintenance;
+import dev.tutti.storage.TransferStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -40,8 +43,20 @@ public record ConvergenceContext(
         return transfer.rpc();
     }
 
-    public StorageEngine storage() {
-        return transfer.storage();
+    public PartitionStore storage() {
+        return transfer.engine();
+    }
+
+    public TransferStore transferStore() {
+        return transfer.engine();
+    }
+
+    public StorageMaintenance storageMaintenance() {
+        return transfer.engine();
+    }
+
+    public StorageHealth storageHealth() {
+        return transfer.engine();
     }
 
     public ClusterMetadata getMetadata() {

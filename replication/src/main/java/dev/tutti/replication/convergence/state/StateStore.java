@@ -2,7 +2,7 @@ package dev.tutti.replication.convergence.state;
 
 import dev.tutti.core.bytes.Cbor;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.storage.StorageEngine;
+import dev.tutti.storage.PartitionStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,12 +43,12 @@ public final class StateStore {
     static final String KEYSPACE_PREFIX = "convergence/keyspace/";
     static final int OBSERVED_POSITION_COLUMN_COUNT = 6;
 
-    private final StorageEngine storage;
+    private final PartitionStore storage;
 
     /** The last value put per key, which may not be durable yet. */
     private final Map<String, byte[]> lastValues;
 
-    public StateStore(StorageEngine storage) {
+    public StateStore(PartitionStore storage) {
         this.storage = storage;
         lastValues = new TreeMap<>(storage.listState(KEYSPACE_PREFIX));
     }

@@ -169,8 +169,9 @@ public final class PeerHealth {
     public int findFullDiskMask(Route route, long nowNanos) {
         int fullMask = 0;
         for (int slot = 0; slot < route.peers.length; slot++) {
-            boolean isFull =
-                    slot == route.localSlot ? shard.storage().isDiskFull() : route.peers[slot].hasFullDisk(nowNanos);
+            boolean isFull = slot == route.localSlot
+                    ? shard.storageHealth().isDiskFull()
+                    : route.peers[slot].hasFullDisk(nowNanos);
             fullMask |= isFull ? 1 << slot : 0;
         }
         return fullMask;

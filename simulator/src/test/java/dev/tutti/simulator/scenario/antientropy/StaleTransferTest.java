@@ -108,7 +108,7 @@ class StaleTransferTest {
         ranges.set(Tokens.getRange(key.token(), receiver.getMetadata().getRangeCount()));
         scenario.simulation.await(Futures.callOn(
                 receiver.getProcess().getLoop(0),
-                () -> receiver.getDataNode().getShard(0).storage().discard(null, ranges, Long.MAX_VALUE)));
+                () -> receiver.getDataNode().getShard(0).storageMaintenance().discard(null, ranges, Long.MAX_VALUE)));
         network.setDropFilter(this::intercept);
         CompletableFuture<?> audit = receiver.call(node -> node.repair(true));
         scenario.simulation.runUntil(() -> !heldPages.isEmpty());

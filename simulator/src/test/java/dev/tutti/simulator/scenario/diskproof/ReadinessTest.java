@@ -168,7 +168,7 @@ class ReadinessTest {
         ranges.set(range);
         scenario.simulation.await(Futures.callOn(
                 third.getProcess().getLoop(0),
-                () -> third.getDataNode().getShard(0).storage().discard(null, ranges, Long.MAX_VALUE)));
+                () -> third.getDataNode().getShard(0).storageMaintenance().discard(null, ranges, Long.MAX_VALUE)));
 
         scenario.simulation.await(third.call(node -> node.repair(false)));
         assertThat(scenario.getCopy(third, key)).isEmpty();

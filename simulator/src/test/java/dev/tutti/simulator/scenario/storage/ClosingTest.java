@@ -47,7 +47,8 @@ class ClosingTest {
                 new ScanRequest(List.of(scenario.createKey(0).tableId()), ranges, ScanRequest.ALL_HLC_TIMES, null);
         SimulatedDisk disk = node.getMachine().getDisk();
 
-        try (PartitionScanner scanner = node.getDataNode().getShard(0).storage().openScanner(request)) {
+        try (PartitionScanner scanner =
+                node.getDataNode().getShard(0).transferStore().openScanner(request)) {
             scenario.simulation.await(node.call(DataNode::close));
             disk.listFiles().stream()
                     .filter(file -> file.toString().endsWith(".sst"))
