@@ -36,6 +36,10 @@ statement conflicts only with a later opposite, a later different value, or a la
 conflicts with a later change of anything inside it. Types and roles follow the same rule. A swap of two field names is the one
 statement whose own repeat undoes it, so it conflicts at an equal timestamp too.
 
+At first a removal ignored later removals inside it, since they seemed to commute. Two seeds of the new workload refuted that: a
+`DROP` of a column was delayed past a write to that column and a `TRUNCATE`. The truncation had retired the write's timestamp, so
+the drop was applied, although the later write had succeeded. A drop now conflicts with a later truncation or drop of its rows.
+
 **No-ops are recorded.** That costs one epoch per `IF [NOT] EXISTS` statement that finds nothing to do. Without it, a timed-out
 `CREATE ROLE` could arrive after `DROP ROLE IF EXISTS` had succeeded. The record is in the entry that decides the rejection,
 since a second proposal would leave a window.

@@ -20,6 +20,10 @@ public final class StatementOrder {
     private static final int MAX_PROPERTY_COUNT = 1024;
 
     private final List<StatementRecord> records = new ArrayList<>();
+
+    /** The records, and the properties that the statement depends on without changing them. */
+    private final List<StatementRecord> checkedRecords;
+
     private final long timestampMicros;
     private final long maxConcurrentMicros;
     private final @Nullable Reason ignoredReason;
@@ -37,6 +41,12 @@ public final class StatementOrder {
                 ? timestampMicros - 1
                 : maxConcurrentMicros;
         addProperties(change);
+        checkedRecords = new ArrayList<>(records);
+        if (change instanceof SchemaChange.DropColumns drop) {
+            // A later truncation has retired the timestamps of the writes that would refuse the drop.
+            checkedRecords.add(new StatementRecord(
+                    ChangeScope.createRowsPath(drop.keyspace(), drop.table()), false, 0, timestampMicros));
+        }
     }
 
     private void addProperties(MetadataChange change) {
@@ -126,7 +136,7 @@ public final class StatementOrder {
     public Optional<StatementRecord> findLaterRecord(List<StatementRecord> knownRecords) {
         return knownRecords.stream()
                 .filter(known -> known.timestampMicros() > maxConcurrentMicros
-                        && records.stream().anyMatch(record -> record.conflictsWith(known)))
+                        && checkedRecords.stream().anyMatch(record -> record.conflictsWith(known)))
                 .max(Comparator.comparingLong(StatementRecord::timestampMicros));
     }
 

@@ -46,11 +46,10 @@ public record StatementRecord(List<String> path, boolean isRemoval, long valueHa
 
     /** Returns whether applying this record's statement after that of later could undo later, or act on a newer object. */
     public boolean conflictsWith(StatementRecord later) {
-        if (later.isRemoval) {
-            return PendingChange.isPrefix(later.path, path) && !(isRemoval && path.equals(later.path));
+        if (path.equals(later.path)) {
+            return isRemoval != later.isRemoval || valueHash != later.valueHash;
         }
-        return isRemoval
-                ? PendingChange.isPrefix(path, later.path)
-                : path.equals(later.path) && valueHash != later.valueHash;
+        return (later.isRemoval && PendingChange.isPrefix(later.path, path))
+                || (isRemoval && PendingChange.isPrefix(path, later.path));
     }
 }
