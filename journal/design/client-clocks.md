@@ -55,9 +55,24 @@ wrote with the time of the run's start, and they now use `USING TIMESTAMP`. The 
 
 ## One reading per request
 
-A write used to read the wall clock up to seven times, and each reading needed its own check, because the clock may be corrected between two. Now a statement reads one `RequestTime`,
+A write's clock used to be judged in seven places. Each reading needed its own check, because the clock may be corrected between two. Now a statement reads one `RequestTime`,
 which is absent if the clock is untrusted, and passes it on. `WriteClockPolicy` judges it before anything is sent. What only a peer can reveal, a pause with stopped clocks, stays in `PauseGuard`.
 A read still checks the clock again when it starts, because coalesced reads and the pages of a scan do not carry the value.
+
+The value is one more object per request. In `RequestPathBenchmark`, a read allocates 1,656 bytes instead of 1,616, and an `INSERT` 5,528 instead of 5,464. One run each, on a busy
+machine, took 5% longer; but there the former check of trust was a constant, and the coordinator is absent. A real write reads the wall clock once where it read it five times.
+Keeping the three fields in the attempt would save most of those bytes, but the value could then not be passed on.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| The simulator without either limit | Caught within 3 seeds |
+| `bench` at 400,000 offered operations/s on four processors, with latencies of 12 s | No `Invalid` |
+| `COPY FROM` through a 13 s pause of all nodes | All rows, in order |
+| A snapshot of 052ba24f with a timestamp 30 min ahead | Restored with that timestamp |
+
+## A later change
 
 To treat a step of all clocks as an uncertainty, and not as an outage, `ClockMonitor.readTrustedTime` would return both times, and `WriteClockPolicy` would accept a timestamp that passes under either.
 
