@@ -103,11 +103,10 @@ final class ClockMonitor {
         return isConfirmed(samples, wallMicros - getElapsedMicros());
     }
 
-    /** Returns whether a gap between ticks lasts now, or ended within the last tick timeout. */
-    boolean wasRecentlyPaused() {
+    /** Returns whether a gap between ticks lasts now, or ended less than a tick timeout before readNanos, or since. */
+    boolean mayFollowPause(long readNanos) {
         // A gap moves from driftBound to backlogEndMicros, so they are read in that order.
-        long elapsedMicros = getElapsedMicros();
-        return elapsedMicros > driftBound.gapStartMicros() || elapsedMicros < backlogEndMicros;
+        return getElapsedMicros() > driftBound.gapStartMicros() || toElapsedMicros(readNanos) < backlogEndMicros;
     }
 
     /** Returns this node's wall time minus the median of its peers', or else minus the time that it announces. */

@@ -60,9 +60,9 @@ public final class TimeService {
         return isWallTimeTrusted(wallMicros) ? wallMicros : wallMicros - computeOffsetMicros();
     }
 
-    /** Returns whether a request that is read now may have waited in its socket while this process did not run. */
-    public boolean wasRecentlyPaused() {
-        return monitor.wasRecentlyPaused();
+    /** Returns whether a request that was read at readNanos may have waited in its socket while this process did not run. */
+    public boolean mayFollowPause(long readNanos) {
+        return monitor.mayFollowPause(readNanos);
     }
 
     public ClusterClock getClusterClock() {

@@ -203,6 +203,23 @@ class ClusterClockTest implements Clock {
         assertThat(monitor.isTrusted()).isEqualTo(isTrustExpected);
     }
 
+    @Test
+    void attributesPauseToRequestByItsArrival() {
+        monitor.recordTick(MAX_OFFSET.toNanos());
+        assertThat(monitor.mayFollowPause(getMonotonicNanos())).isFalse();
+        elapsedMicros += 30 * SECOND;
+        long arrivalNanos = getMonotonicNanos();
+        assertThat(monitor.mayFollowPause(arrivalNanos)).isTrue();
+
+        for (int tickCount = 0; tickCount < 10; tickCount++) {
+            elapsedMicros += SECOND;
+            monitor.recordTick(MAX_OFFSET.toNanos());
+        }
+
+        assertThat(monitor.mayFollowPause(arrivalNanos)).isTrue();
+        assertThat(monitor.mayFollowPause(getMonotonicNanos())).isFalse();
+    }
+
     private void recordSlowExchanges(long requestMillis, long responseMillis, long peerErrorMillis) {
         for (int count = 0; count < 30; count++) {
             monitor.recordTick(MAX_OFFSET.toNanos());

@@ -78,13 +78,14 @@ final class WriteClockPolicy {
         RequestTime time = attempt.getTime();
         Duration maxLag = attempt.getShard().getSettings().maxTimestampLag();
         // The time that the request has waited in this node is not the client's lag.
-        long arrivalMicros = time.toWallMicros(attempt.getContext().getArrivalNanos());
+        long arrivalNanos = attempt.getContext().getArrivalNanos();
+        long arrivalMicros = time.toWallMicros(arrivalNanos);
         if (timestamp >= arrivalMicros - TimeUnit.MICROSECONDS.convert(maxLag)) {
             return;
         }
         String skew = describeSkew("The request's timestamp", timestamp, "behind", arrivalMicros, "lag", maxLag);
         refuseIfUncertain(time, skew);
-        if (attempt.getShard().getCluster().getTimeService().wasRecentlyPaused()) {
+        if (attempt.getShard().getCluster().getTimeService().mayFollowPause(arrivalNanos)) {
             throw new CqlException(
                     ErrorCode.IS_BOOTSTRAPPING,
                     skew + " This node was paused, and the request may have waited that long; repeat the statement");
