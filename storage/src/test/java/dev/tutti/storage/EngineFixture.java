@@ -221,6 +221,10 @@ final class EngineFixture {
         var links = new ArrayList<Path>();
         for (Path file : listFiles("data-")) {
             links.add(LINK_DIRECTORY.resolve("link-" + file.getFileName()));
+            // A power loss may have undone the deletion of an earlier link.
+            if (fileSystem.exists(links.getLast())) {
+                fileSystem.delete(links.getLast());
+            }
             fileSystem.createLink(links.getLast(), file);
         }
         return links;
