@@ -10,4 +10,6 @@
 
 **Cost.** Such a response takes up to ten passes.
 
-**Test.** `PagingTest.countsBesideWritesAtTheHeadWhileRepairOmitsEarlierDeletes`.
+**Since then,** [all reads of a response omit the same tombstones](../../design/large-responses.md), which removed the cause and the ten passes.
+
+**Test.** `LargeResponseTest.countsBesideWritesAtTheHeadWhileRepairPassesEarlierDeletes`.

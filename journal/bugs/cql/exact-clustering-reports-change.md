@@ -10,4 +10,6 @@ updated all over the partition. `count(*)` succeeds, and no answer is wrong.
 **Open.** The digest could take only the value of such a cell, without its stamp. That was rejected, not tried: if one batch changes the spelling to 1.500 and the next changes it back, a replica holds the same
 cell as after two updates with 1.50. A response with a part of the first batch would pass, so an error would become a rare wrong answer.
 
+[Binding the reads](../../design/large-responses.md#what-still-fails) does not change this: the two histories give the same results on the same replicas. Only a pinned view would.
+
 **Test.** `LargeResponseKnownIssuesTest.selectsInexactKeysWhileOtherColumnsAreUpdated`, an expected failure.

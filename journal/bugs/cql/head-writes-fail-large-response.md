@@ -10,4 +10,6 @@
 
 **Cost.** About one more read for each repeated pass. With deletes at the head, such a response takes three passes.
 
+**Since then,** [passes read fixed segments](../../design/large-responses.md), so their ends no longer move, and the extra reads are gone.
+
 **Tests.** `PagingTest.endsWithinAPartitionWhoseFirstRowMovesDuringEveryRead` and `refusesALimitedResponseWhoseFirstAndLastRowsChangeDuringEveryRead`.

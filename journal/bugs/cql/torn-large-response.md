@@ -34,9 +34,10 @@ A model-run test of the first version found that range deletes at the near end s
 The coordinator cannot tell single-row writes from batches, so constant inserts all over such a partition get the error too. `cql.allow_partial_writes_in_large_results` turns the check off.
 Smaller responses are unaffected.
 
-**What remains.** Below QUORUM, one replica can answer both reads of the earlier rows and another the last read. A row that is written and deleted during a pass escapes if repair has already omitted its tombstone.
+**What remained.** Below QUORUM, one replica could answer both reads of the earlier rows and another the last read. A row that was written and deleted during a pass escaped if repair had already omitted its tombstone.
+[Binding the reads](../../design/large-responses.md) closed both, and replaced the steps above.
 
 **Why pages cannot be fixed.** The client has received the earlier page, so the response cannot start over. Showing the later page at the earlier moment needs old versions for as long as a client
 may keep a paging state, on every replica, and that state has no expiry. Refusing the page if earlier rows have changed would read all of them again for each page, and no live partition could be paged.
 
-**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the tests after it. `CqlKnownIssuesTest` has expected failures for pages and for both remaining cases.
+**Tests.** `PagingTest.showsAWriteWholeInAResponseThatJoinsSeveralReads` and the tests after it, and `LargeResponseTest`. `PagingTest.readsEachPageAtItsOwnMoment` asserts the documented behaviour of pages.

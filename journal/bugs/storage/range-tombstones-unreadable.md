@@ -21,7 +21,7 @@ Three nodes with 1 GiB got 60 MB of tombstones while one was paused; one run eac
 in the result for longer, 3 of 8 did, against none without the fix. The others failed the [check of joined reads](../cql/torn-large-response.md): `RowDigest` expected the newest tombstone in the first part, so one in a later part counted as a write.
 The same could fail a read with over 8 MiB of unrepaired tombstones beside more repaired ones than the limit, which used to be one result.
 
-The digest now accepts a tombstone that any part of the earlier pass had, since all of those precede the moment that the response shows. It keeps the stamps from 2 s before the statement on, and the maximum of older ones. `RowDigestTest` holds that.
+The digest now accepts a tombstone that any part of the earlier pass had, since all of those precede the moment that the response shows. It keeps the stamps from 2 s before the statement on, and the maximum of older ones. It has since been replaced by a [hash of the tombstones' effect](../../design/large-responses.md), which `RowDigestTest` tests.
 
 **Still open.** A read fails until repair if more than the limit of unrepaired tombstones cover one key and reach further than the newest of them. A row is limited too: no replica knows its size when it
 admits a write, since concurrent writes through other replicas add to it, and refusing them after the fact would stop convergence. Selecting other columns, and

@@ -42,7 +42,7 @@ abstract sealed class RowCollector {
     abstract void addRow();
 
     /** Remembers the rows of the finished partitions, for {@link #resetToMark}. */
-    final void setMark() {
+    void setMark() {
         markedRowCount = rowCount;
         markedByteCount = buffer == null ? 0 : buffer.length();
     }

@@ -128,7 +128,8 @@ public final class LargeResponseWorkload {
             checkedCount++;
             int rowCount = isCount ? values.getFirst() : values.size();
             if (rowCount % 2 != 0 || !values.equals(values.reversed())) {
-                throw new AssertionError(text + " at " + consistency + " shows part of a write: " + values);
+                throw new AssertionError(
+                        "a response shows part of a write: " + values + " for " + text + " at " + consistency);
             }
         });
     }
