@@ -102,7 +102,10 @@ public final class RandomWorkload {
             return;
         }
         pendingCount++;
-        CompletableFuture<?> response = sendRequest(connect(node), createKey(table.id(), keyIndex));
+        PartitionKey key = createKey(table.id(), keyIndex);
+        CompletableFuture<?> response = isCutOffBeforeHandover(node)
+                ? connect(node).write(key, ConsistencyLevel.ONE, mutations::generateAtoms)
+                : sendRequest(connect(node), key);
         var _ = response.whenComplete((_, failure) -> {
             pendingCount--;
             if (failure != null) {
@@ -111,6 +114,11 @@ public final class RandomWorkload {
                 });
             }
         });
+    }
+
+    /** A node that is cut off and about to be excluded can acknowledge only writes at ONE, which its handover must then save. */
+    private boolean isCutOffBeforeHandover(SimulatedNode node) {
+        return cluster.getHistory().hasPendingHandover() && node.isLeaving();
     }
 
     private CompletableFuture<?> sendRequest(Client client, PartitionKey key) {
