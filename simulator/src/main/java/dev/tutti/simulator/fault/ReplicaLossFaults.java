@@ -2,6 +2,7 @@ package dev.tutti.simulator.fault;
 
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
@@ -40,6 +41,7 @@ final class ReplicaLossFaults {
     private static final int FLIPS_PER_SORTED_FILE = 4;
     private static final long MAX_STALL_NANOS = 2_000_000_000;
     private static final int MAX_BACKUP_COUNT = 3;
+    private static final int HANDOVER_GRACE_SECONDS = 60;
     private static final long OBSERVATION_DELAY_NANOS = 3_500_000_000L;
 
     private record Backup(
@@ -99,7 +101,7 @@ final class ReplicaLossFaults {
         drawTargetNode().ifPresent(node -> {
             int nodeId = node.getNodeId();
             long diskId = cluster.getLatestMetadata().requireNode(nodeId).diskId();
-            Consumer<Boolean> handoverEnd = history.beginHandover();
+            Consumer<Boolean> handoverEnd = beginHandover();
             node.markLeaving();
             cluster.addMetadataObserver(metadata -> {
                 NodeInfo member = metadata.getNodeByDiskId(diskId);
@@ -125,6 +127,23 @@ final class ReplicaLossFaults {
                 addReplacement(node).markLeaving();
             }
         });
+    }
+
+    /** Most handovers would outlast the layout's grace period, and the checker excuses those that are then partial. */
+    private Consumer<Boolean> beginHandover() {
+        Consumer<Boolean> handoverEnd = history.beginHandover();
+        if (random.nextInt(4) == 0) {
+            return handoverEnd;
+        }
+        proposeGrace(HANDOVER_GRACE_SECONDS);
+        return handoverEnd.andThen(_ -> proposeGrace(cluster.getLayout().graceSeconds()));
+    }
+
+    private void proposeGrace(int graceSeconds) {
+        for (String table : SimulatedCluster.TABLES) {
+            var _ = cluster.propose(
+                    new SchemaChange.AlterTableOptions(SimulatedCluster.KEYSPACE, table, graceSeconds, null, null));
+        }
     }
 
     /** Returns whether the node is retired. Other faults heal the network, so each poll cuts it off again. */
