@@ -40,6 +40,10 @@ decommission. The metadata now lists the disks that were declared dead.
 descending order of timestamps each piece contains whatever superseded its atoms, except for a batch with several timestamps.
 The atom that would reveal such a batch is the superseded one, which is gone. So a partition stays whole.
 
+**The first checker was nearly blind.** It excused every handover that left anything behind, and with the simulator's grace
+periods of a few seconds, 29 of 32 did. A receiver that dropped all writes took 433 seeds to catch. The node now reports the
+tokens that stay behind, which an operator needs too, and the checker excuses only those. That receiver is now caught by the fourth seed.
+
 **Not done.** The original of a copied directory is still a member, at another address. It exits when it learns that, and
 says that it keeps its writes at ONE. Its peers have seen later log positions of the same disk id, so it may begin a rebuild
 before it could hand anything over.

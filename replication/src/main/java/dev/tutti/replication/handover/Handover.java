@@ -91,13 +91,20 @@ public final class Handover {
         String summary = exclusion.getMessage() + ". It has handed its unrepaired writes to the members, in "
                 + report.countPartitions(Outcome.WRITTEN) + " partitions"
                 + (droppedCount == 0 ? "" : ", and left out " + droppedCount + " of dropped or truncated tables");
+        report.retainedPartitions()
+                .forEach(partition -> LOGGER.warn(
+                        "Not handed over: the partition of {} with token={}",
+                        partition.tableName(),
+                        partition.token()));
         List<String> retained = report.listRetainedData();
         return retained.isEmpty()
                 ? new HandoverException(
                         Result.COMPLETE,
+                        _ -> false,
                         summary + ". To join as a new node, empty the data directory and name a member in --seeds")
                 : new HandoverException(
                         Result.PARTIAL,
+                        token -> report.mayRetain(token, exclusion.getMetadata().getRangeCount()),
                         summary + ". It could NOT hand over " + String.join("; ", retained)
                                 + ". Writes among those that were acknowledged at ONE may exist only in this data"
                                 + " directory, which keeps them. Emptying it, as a new join needs, loses them");
@@ -106,6 +113,7 @@ public final class Handover {
     private HandoverException describeFailure(Throwable failure) {
         return new HandoverException(
                 Result.INTERRUPTED,
+                _ -> true,
                 exclusion.getMessage() + ", and has NOT handed all its unrepaired writes to the members: "
                         + failure.getMessage() + ". Keep the data directory, and start the node again with a live"
                         + " member in --seeds");

@@ -1,6 +1,7 @@
 package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.MembershipException;
+import java.util.function.LongPredicate;
 
 /** Ends the process of a former member. The message says what has become of its writes. */
 public final class HandoverException extends MembershipException {
@@ -17,13 +18,20 @@ public final class HandoverException extends MembershipException {
     }
 
     private final Result result;
+    private final transient LongPredicate mayRetain;
 
-    HandoverException(Result result, String message) {
+    HandoverException(Result result, LongPredicate mayRetain, String message) {
         super(message);
         this.result = result;
+        this.mayRetain = mayRetain;
     }
 
     public Result getResult() {
         return result;
+    }
+
+    /** Returns false if the members have every write of this node to the partitions with this token. */
+    public boolean mayRetain(long token) {
+        return mayRetain.test(token);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tutti.replication.handover;
 
+import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,13 +15,42 @@ import java.util.stream.Collectors;
  *
  * @param partitionCounts by outcome and table name
  * @param damagedRanges those that were left out, because what remains of them may be a part of a write
+ * @param retainedPartitions the first of those that are BACKDATED or TOO_LARGE
  */
-record HandoverReport(Map<Outcome, Map<String, Long>> partitionCounts, SortedSet<Integer> damagedRanges) {
+record HandoverReport(
+        Map<Outcome, Map<String, Long>> partitionCounts,
+        SortedSet<Integer> damagedRanges,
+        List<RetainedPartition> retainedPartitions) {
+    private static final int MAX_LISTED_PARTITION_COUNT = 10_000;
+
+    /** The key is left out, because this is logged. */
+    record RetainedPartition(String tableName, long token) {}
+
     static HandoverReport createEmpty() {
-        return new HandoverReport(new TreeMap<>(), new TreeSet<>());
+        return new HandoverReport(new TreeMap<>(), new TreeSet<>(), new ArrayList<>());
     }
 
-    void addPartitions(Outcome outcome, String tableName, long count) {
+    void addPartition(Outcome outcome, String tableName, long token) {
+        addPartitions(outcome, tableName, 1);
+        if (outcome == Outcome.BACKDATED || outcome == Outcome.TOO_LARGE) {
+            addRetainedPartition(new RetainedPartition(tableName, token));
+        }
+    }
+
+    private void addRetainedPartition(RetainedPartition partition) {
+        if (retainedPartitions.size() < MAX_LISTED_PARTITION_COUNT) {
+            retainedPartitions.add(partition);
+        }
+    }
+
+    /** Returns false if the members have every write to the partitions with this token. */
+    boolean mayRetain(long token, int rangeCount) {
+        return retainedPartitions.size() == MAX_LISTED_PARTITION_COUNT
+                || damagedRanges.contains(Tokens.getRange(token, rangeCount))
+                || retainedPartitions.stream().anyMatch(partition -> partition.token() == token);
+    }
+
+    private void addPartitions(Outcome outcome, String tableName, long count) {
         partitionCounts.computeIfAbsent(outcome, _ -> new TreeMap<>()).merge(tableName, count, Long::sum);
     }
 
@@ -28,6 +58,7 @@ record HandoverReport(Map<Outcome, Map<String, Long>> partitionCounts, SortedSet
         other.partitionCounts.forEach(
                 (outcome, counts) -> counts.forEach((tableName, count) -> addPartitions(outcome, tableName, count)));
         damagedRanges.addAll(other.damagedRanges);
+        other.retainedPartitions.forEach(this::addRetainedPartition);
     }
 
     long countPartitions(Outcome outcome) {

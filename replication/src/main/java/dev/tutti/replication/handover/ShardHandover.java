@@ -98,8 +98,10 @@ final class ShardHandover {
         reportsByRange
                 .computeIfAbsent(
                         Tokens.getRange(key.token(), metadata.getRangeCount()), _ -> HandoverReport.createEmpty())
-                .addPartitions(
-                        outcome, table == null || keyspace == null ? "" : keyspace.name() + "." + table.name(), 1);
+                .addPartition(
+                        outcome,
+                        table == null || keyspace == null ? "" : keyspace.name() + "." + table.name(),
+                        key.token());
     }
 
     private void completeRanges() {

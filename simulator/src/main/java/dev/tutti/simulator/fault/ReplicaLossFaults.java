@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,7 +102,7 @@ final class ReplicaLossFaults {
         drawTargetNode().ifPresent(node -> {
             int nodeId = node.getNodeId();
             long diskId = cluster.getLatestMetadata().requireNode(nodeId).diskId();
-            Consumer<Boolean> handoverEnd = beginHandover();
+            Consumer<LongPredicate> handoverEnd = beginHandover();
             node.markLeaving();
             cluster.addMetadataObserver(metadata -> {
                 NodeInfo member = metadata.getNodeByDiskId(diskId);
@@ -129,9 +130,9 @@ final class ReplicaLossFaults {
         });
     }
 
-    /** Most handovers would outlast the layout's grace period, and the checker excuses those that are then partial. */
-    private Consumer<Boolean> beginHandover() {
-        Consumer<Boolean> handoverEnd = history.beginHandover();
+    /** Most handovers would outlast the layout's grace period, and the checker excuses the partitions that then stay behind. */
+    private Consumer<LongPredicate> beginHandover() {
+        Consumer<LongPredicate> handoverEnd = history.beginHandover();
         if (random.nextInt(4) == 0) {
             return handoverEnd;
         }
@@ -500,7 +501,7 @@ final class ReplicaLossFaults {
 
     /** Starts the node with its old disk once the cluster has dropped it. It must hand over its writes and stop. */
     private void restartOnceExpelled(SimulatedNode node, int nodeId) {
-        Consumer<Boolean> handoverEnd = history.beginHandover();
+        Consumer<LongPredicate> handoverEnd = history.beginHandover();
         pollUntil(
                 () -> {
                     ClusterMetadata metadata = cluster.getLatestMetadata();

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,7 +39,7 @@ final class Supervisor {
     private final Set<SimulatedNode> corruptNodes = new HashSet<>();
     private final Set<SimulatedNode> reshardedNodes = new HashSet<>();
 
-    private final Map<SimulatedNode, Consumer<Boolean>> handoverListeners = new HashMap<>();
+    private final Map<SimulatedNode, Consumer<LongPredicate>> handoverListeners = new HashMap<>();
 
     Supervisor(SimulatedCluster cluster, FaultTimer timer) {
         this.cluster = cluster;
@@ -87,9 +88,9 @@ final class Supervisor {
     /**
      * Keeps a node that was removed or replaced running until it has handed over its writes, with kills in between.
      *
-     * @param listener gets whether it has handed over all of them
+     * @param listener gets the tokens of the partitions that it has left behind
      */
-    void superviseHandover(SimulatedNode node, Consumer<Boolean> listener) {
+    void superviseHandover(SimulatedNode node, Consumer<LongPredicate> listener) {
         handoverListeners.put(node, listener);
         for (int count = 0; count < HANDOVER_KILL_COUNT; count++) {
             timer.runLater(node.getMachine()::losePower);
@@ -135,7 +136,7 @@ final class Supervisor {
         if (failure instanceof HandoverException handover
                 && handover.getResult() != HandoverException.Result.INTERRUPTED) {
             Optional.ofNullable(handoverListeners.remove(node))
-                    .ifPresent(listener -> listener.accept(handover.getResult() == HandoverException.Result.COMPLETE));
+                    .ifPresent(listener -> listener.accept(handover::mayRetain));
         }
         boolean isDiskError = hasCause(failure, IOException.class);
         if (!node.isRetired() && reshardedNodes.contains(node) && isStoppedByOtherShardCount(node, failure)) {

@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
 /** What clients sent and received, and the operator actions and faults that limit what they may expect. */
@@ -34,6 +35,8 @@ public final class History {
 
     private record ColumnKey(int tableId, int column) {}
 
+    private record HandoverEnd(long index, LongPredicate isTokenRetained) {}
+
     private final Simulation simulation;
     private final NavigableMap<PartitionKey, List<Operation>> operationsByKey = new TreeMap<>();
     private final Map<ColumnKey, Long> dropStartIndexes = new HashMap<>();
@@ -42,8 +45,8 @@ public final class History {
     /** Maps the start of each period in which one copy was destroyed and not yet restored to its end. */
     private final NavigableMap<Long, Long> replicaLossPeriods = new TreeMap<>();
 
-    /** By the start of a period in replicaLossPeriods, when the lost node had handed over all of its writes. */
-    private final Map<Long, Long> handoverEndIndexes = new HashMap<>();
+    /** By the start of a period in replicaLossPeriods, how the handover of the lost node has ended. */
+    private final Map<Long, HandoverEnd> handoverEnds = new HashMap<>();
 
     private int pendingHandoverCount;
     private long nextIndex;
@@ -89,14 +92,14 @@ public final class History {
 
     /**
      * Records that the node of the latest loss keeps its disk, and will hand over its writes. Call the result at the end of
-     * that, with whether it has handed over all of them.
+     * that, with the tokens of the partitions that it has reported as left behind.
      */
-    public Consumer<Boolean> beginHandover() {
+    public Consumer<LongPredicate> beginHandover() {
         long lossIndex = replicaLossPeriods.lastKey();
         pendingHandoverCount++;
-        return isComplete -> {
+        return isTokenRetained -> {
             pendingHandoverCount--;
-            handoverEndIndexes.put(lossIndex, isComplete ? nextIndex++ : NEVER);
+            handoverEnds.put(lossIndex, new HandoverEnd(nextIndex++, isTokenRetained));
         };
     }
 
@@ -152,10 +155,12 @@ public final class History {
     }
 
     /** Returns whether the only replica with a write may have been lost, and had not handed it over before the read. */
-    boolean mayHaveLostWrite(Span write, Span read) {
+    boolean mayHaveLostWrite(PartitionKey key, Span write, Span read) {
         return replicaLossPeriods.headMap(read.endIndex(), true).entrySet().stream()
-                .anyMatch(period -> period.getValue() > write.startIndex()
-                        && handoverEndIndexes.getOrDefault(period.getKey(), NEVER) > read.startIndex());
+                .filter(period -> period.getValue() > write.startIndex())
+                .map(period -> handoverEnds.getOrDefault(period.getKey(), new HandoverEnd(NEVER, _ -> true)))
+                .anyMatch(end ->
+                        end.index() > read.startIndex() || end.isTokenRetained().test(key.token()));
     }
 
     boolean hasReplicaLossBetween(long startIndex, long endIndex) {

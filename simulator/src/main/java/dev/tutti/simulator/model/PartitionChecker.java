@@ -168,7 +168,7 @@ final class PartitionChecker {
         }
         return span.consistency() == ConsistencyLevel.ALL
                 || (span.isMajority() && read.isMajority() && !read.mayMiss(span))
-                || (read.consistency() == ConsistencyLevel.ALL && !history.mayHaveLostWrite(span, read));
+                || (read.consistency() == ConsistencyLevel.ALL && !history.mayHaveLostWrite(write.key(), span, read));
     }
 
     private List<Atom> listCandidates(Read read, Cell cell) {

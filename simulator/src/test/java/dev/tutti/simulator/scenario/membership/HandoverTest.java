@@ -135,6 +135,8 @@ class HandoverTest {
 
         assertThat(exit.getResult()).isEqualTo(Result.PARTIAL);
         assertThat(exit).hasMessageContainingAll("could NOT hand over 1 partitions of music.likes", "grace period");
+        assertThat(exit.mayRetain(key.token())).isTrue();
+        assertThat(exit.mayRetain(scenario.createKey(1).token())).isFalse();
         assertThat(scenario.readAtAll(key)).isEmpty();
     }
 
