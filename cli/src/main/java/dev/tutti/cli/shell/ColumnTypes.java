@@ -10,6 +10,7 @@ import com.datastax.oss.driver.api.core.type.UserDefinedType;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
@@ -63,7 +64,8 @@ final class ColumnTypes {
         return new UserType(
                 String.valueOf(type.getKeyspace()),
                 new TypeMetadata(0, type.getName().asInternal(), fields, 0, 0),
-                fieldTypes);
+                fieldTypes,
+                Syntax::formatName);
     }
 
     static List<String> getFieldNames(UserType type) {

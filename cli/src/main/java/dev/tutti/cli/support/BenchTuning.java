@@ -2,8 +2,8 @@ package dev.tutti.cli.support;
 
 import com.datastax.oss.driver.api.core.CqlSession;
 import dev.tutti.bench.BenchCommand;
-import dev.tutti.server.tuning.ProcessorAffinity;
-import dev.tutti.server.tuning.ThreadPriorities;
+import dev.tutti.server.runtime.ProcessorAffinity;
+import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.warmup.ClassPreloader;
 import java.util.List;
 import java.util.regex.Pattern;

@@ -1,6 +1,7 @@
 package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.log.DataLossRecorder;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;

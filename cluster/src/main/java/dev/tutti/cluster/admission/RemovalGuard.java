@@ -6,6 +6,7 @@ import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
 import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
+import dev.tutti.cluster.log.DataLossRecorder;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.ClusterMetadata;

@@ -2,9 +2,9 @@ package dev.tutti.cluster.paxos;
 
 import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.OverrideReport;
-import dev.tutti.cluster.admission.DataLossRecorder;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataEditor;
+import dev.tutti.cluster.log.DataLossRecorder;
 import dev.tutti.cluster.log.EpochBroadcaster;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;

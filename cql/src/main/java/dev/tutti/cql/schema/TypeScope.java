@@ -52,7 +52,7 @@ public final class TypeScope implements TypeResolver.UserTypes {
             List<CqlType> fieldTypes = definition.fields().stream()
                     .map(field -> parseType(field.type()).freeze())
                     .toList();
-            typesByName.putIfAbsent(name, new UserType(keyspaceName, definition, fieldTypes));
+            typesByName.putIfAbsent(name, new UserType(keyspaceName, definition, fieldTypes, Syntax::formatName));
         }
         return Objects.requireNonNull(typesByName.get(name));
     }

@@ -119,7 +119,14 @@ public final class StatementCompiler {
     private Plan createPlan(Compilation compilation, ParseTree statement) {
         var schema = new SchemaStatements(compilation);
         return switch (statement) {
-            case SelectContext select -> SelectCompiler.compile(compilation, select, systemTables::getContent);
+            case SelectContext select ->
+                SelectCompiler.compile(
+                        compilation,
+                        select,
+                        (table, attempt) -> systemTables.getContent(
+                                table,
+                                attempt.getSession().readRingView(table),
+                                attempt.getShard().getLoop()));
             case ModificationContext modification -> ModificationCompiler.compile(compilation, modification);
             case BatchContext batch -> BatchPlan.compile(compilation, batch);
             case UseContext use -> compileUse(compilation.getCatalog(), Syntax.getName(use.identifier()));

@@ -10,8 +10,8 @@ import dev.tutti.cluster.metadata.ColumnMetadata;
 import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TableOptions;
+import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.cql.TableSizeSource;
-import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.CreateTableContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.StatementParser;
@@ -70,12 +70,11 @@ public final class SystemTables {
         return current;
     }
 
-    /** Returns table as the attempt's client sees it. The future is complete unless the content is computed off the loop. */
-    public CompletableFuture<PartitionSource> getContent(Table table, StatementAttempt attempt) {
+    /** Returns table as a client with that view of the ring sees it. The future is complete unless the content is computed off the loop. */
+    public CompletableFuture<PartitionSource> getContent(Table table, RingView view, EventLoop loop) {
         return table.getName().equals("size_estimates")
-                ? sizeEstimates.getContent(table, attempt.getShard().getLoop())
-                : CompletableFuture.completedFuture(
-                        getMetadataContent(table, attempt.getSession().readRingView(table)));
+                ? sizeEstimates.getContent(table, loop)
+                : CompletableFuture.completedFuture(getMetadataContent(table, view));
     }
 
     private PartitionSource getMetadataContent(Table table, RingView view) {

@@ -3,10 +3,10 @@ package dev.tutti.cql.types;
 import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
-import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +28,15 @@ public final class UserType implements CqlType {
     private final List<String> fieldNames;
     private final TupleType tuple;
     private final long expandedLength;
+    private final UnaryOperator<String> nameFormatter;
 
-    /** @param fieldTypes frozen, one per field of metadata */
-    public UserType(String keyspaceName, TypeMetadata metadata, List<CqlType> fieldTypes) {
+    /**
+     * @param fieldTypes frozen, one per field of metadata
+     * @param nameFormatter quotes an identifier where CQL requires it
+     */
+    public UserType(
+            String keyspaceName, TypeMetadata metadata, List<CqlType> fieldTypes, UnaryOperator<String> nameFormatter) {
+        this.nameFormatter = nameFormatter;
         this.keyspaceName = keyspaceName;
         this.metadata = metadata;
         fieldNames = metadata.fields().stream().map(TypeMetadata.Field::name).toList();
@@ -86,7 +92,7 @@ public final class UserType implements CqlType {
     public int requireFieldIndex(String fieldName) {
         int index = fieldNames.indexOf(fieldName);
         if (index < 0) {
-            throw CqlException.invalid("Unknown field " + Syntax.formatName(fieldName) + " of type " + this);
+            throw CqlException.invalid("Unknown field " + nameFormatter.apply(fieldName) + " of type " + this);
         }
         return index;
     }
@@ -161,6 +167,6 @@ public final class UserType implements CqlType {
 
     @Override
     public String toString() {
-        return "frozen<" + Syntax.formatName(metadata.name()) + ">";
+        return "frozen<" + nameFormatter.apply(metadata.name()) + ">";
     }
 }

@@ -52,7 +52,8 @@ class OrderedEncodingTest {
         var type = new UserType(
                 "ks",
                 new TypeMetadata(1, "u", List.of(field, field, field), 1, 1),
-                Collections.nCopies(3, NativeType.TINYINT));
+                Collections.nCopies(3, NativeType.TINYINT),
+                name -> name);
         byte[] value = HexFormat.of().parseHex("ffffffff" + "0000000105" + "ffffffff");
 
         assertThat(type.toOrderedBytes(value)).asHexString().isEqualTo("01" + "02" + "0185" + "00");

@@ -1,6 +1,5 @@
 package dev.tutti.server.runtime;
 
-import dev.tutti.server.tuning.ThreadPriorities;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;

@@ -2,8 +2,6 @@ package dev.tutti.server.runtime;
 
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.server.config.HeapDivision;
-import dev.tutti.server.tuning.ProcessorAffinity;
-import dev.tutti.server.tuning.ThreadPriorities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

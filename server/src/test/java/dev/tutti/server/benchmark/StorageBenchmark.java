@@ -7,7 +7,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.NodeThreads;
-import dev.tutti.server.tuning.ProcessorAffinity;
+import dev.tutti.server.runtime.ProcessorAffinity;
 import dev.tutti.storage.PartitionScanner;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.ScanRequest;

@@ -4,7 +4,6 @@ import static dev.tutti.server.TestNetwork.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.WorkClass;
-import dev.tutti.server.tuning.ProcessorAffinity;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

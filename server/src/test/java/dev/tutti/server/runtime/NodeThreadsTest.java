@@ -3,7 +3,6 @@ package dev.tutti.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.runtime.WorkClass;
-import dev.tutti.server.tuning.ProcessorAffinity;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,7 +1,6 @@
-package dev.tutti.cluster.admission;
+package dev.tutti.cluster.log;
 
-import dev.tutti.cluster.log.DurableFile;
-import dev.tutti.cluster.log.MemberContext;
+import dev.tutti.cluster.admission.MemberReporter;
 import dev.tutti.cluster.metadata.AcceptedDataLoss;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.core.bytes.Cbor;

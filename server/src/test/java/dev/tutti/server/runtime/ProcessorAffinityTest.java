@@ -1,9 +1,8 @@
-package dev.tutti.server.tuning;
+package dev.tutti.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.tutti.server.runtime.Linux;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;

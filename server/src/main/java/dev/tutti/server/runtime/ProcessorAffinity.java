@@ -1,6 +1,5 @@
-package dev.tutti.server.tuning;
+package dev.tutti.server.runtime;
 
-import dev.tutti.server.runtime.Linux;
 import java.util.BitSet;
 
 /**
