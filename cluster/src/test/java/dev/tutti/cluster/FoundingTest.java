@@ -55,7 +55,9 @@ class FoundingTest {
         cluster.runForSeconds(5);
 
         for (int step = 0; step < 1_000 && !cluster.nodes.stream().allMatch(Node::isServing); step++) {
-            cluster.select(_ -> random.nextInt(4) > 0).forEach(node -> node.seedClient.requestFounding());
+            for (Node node : cluster.select(_ -> random.nextInt(4) > 0)) {
+                var _ = node.seedClient.requestFounding();
+            }
             cluster.simulation.runFor(Duration.ofNanos(random.nextLong(1L << random.nextInt(16, 32))));
             if (step < 10 && random.nextInt(4) == 0) {
                 Node node = cluster.get(random.nextInt(3));

@@ -308,8 +308,10 @@ final class ReplicaLossFaults {
 
     /** Runs trust-disk --not-restored wherever that is true. The checker excuses nothing for it. */
     void confirmRestart() {
-        cluster.listNodes(node -> node.isServing() && !restoredNodes.contains(node))
-                .forEach(node -> node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        for (SimulatedNode node : cluster.listNodes(other -> other.isServing() && !restoredNodes.contains(other))) {
+            var _ = node.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED))
+                    .thenAccept(report -> LOGGER.info("trusted the disk of {}: {}", node, report));
+        }
     }
 
     /**
