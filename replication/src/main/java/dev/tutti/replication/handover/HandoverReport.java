@@ -5,7 +5,7 @@ import dev.tutti.replication.handover.HandoverProtocol.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  */
 record HandoverReport(
         Map<Outcome, Map<String, Long>> partitionCounts,
-        SortedSet<Integer> damagedRanges,
+        NavigableSet<Integer> damagedRanges,
         List<RetainedPartition> retainedPartitions) {
     private static final int MAX_LISTED_PARTITION_COUNT = 10_000;
 
