@@ -45,7 +45,8 @@ a future timestamp could not be restored. It also judged each partition of a bat
 | The node is cut off, and may have drifted | Its time has an uncertainty |
 
 The first version asked whether the pause was recent when it judged the write. The simulator showed in 2 of 900 seeds that a request can be read
-at the resumption, wait for the metadata lease, and then be blamed. The time of the request's arrival now decides.
+at the resumption, wait for the metadata lease, and then be blamed. The time of the request's arrival now decides. With more stalls, 2 of 700 seeds then
+paused a node before its first tick, when no gap was expected yet. That had also left such a pause out of the uncertainty. Gaps now count from the start of gossip.
 
 Accepting those writes was rejected. A node that has been cut off for 5 minutes has an uncertainty of 30 s, in which it would accept exactly the clients of the table above.
 The cost is that an isolated node that has really drifted past a limit refuses right clients. A wait inside the node, as for a lease or an intent, is subtracted and causes no error.

@@ -66,6 +66,7 @@ public final class Gossiper {
         context.log().addListener(this::handleMetadata);
         handleMetadata(context.getMetadata());
         table.announce(NodeStatus.STARTING);
+        time.expectTicks(context.intervalNanos());
         context.loop().scheduleRepeatedly(context.intervalNanos(), this::tick);
         ClusterMetadata metadata = context.getMetadata();
         return Futures.collect(neighbours.getAllIds().stream()

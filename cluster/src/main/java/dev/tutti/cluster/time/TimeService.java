@@ -84,6 +84,11 @@ public final class TimeService {
         monitor.setOnlyMember(isOnlyMember);
     }
 
+    /** Makes a pause before the first {@link #tick} count like any later one. Call it on the control loop. */
+    public void expectTicks(long intervalNanos) {
+        monitor.recordTick(intervalNanos);
+    }
+
     /**
      * Call it on the control loop, once per probe interval.
      *

@@ -154,6 +154,23 @@ class ClientClockTest {
     }
 
     @Test
+    void blamesNoClientForAPauseJustAfterTheStart() {
+        coordinator.getMachine().losePower();
+        coordinator.start();
+        scenario.simulation.runUntil(coordinator::isServing);
+        CqlClient newClient = scenario.connectClient(2);
+        scenario.simulation.await(newClient.getLogin());
+        coordinator.getProcess().pause();
+        scenario.simulation.runFor(LONG_PAUSE);
+        coordinator.getProcess().resume();
+        scenario.simulation.runFor(Duration.ofMillis(300));
+
+        var response = newClient.execute(QUORUM, INSERT_FIRST, getTimestamp(-LONG_PAUSE.toMillis()));
+
+        assertThat(scenario.simulation.await(response).message()).contains("This node was paused");
+    }
+
+    @Test
     void blamesNoClientAfterAPauseWithStoppedClocks() {
         coordinator.getProcess().pause();
         coordinator.getMachine().getClock().setRate(0, false);
