@@ -69,6 +69,8 @@ Clusters of two upgraded nodes and two of 052ba24f were counted at ONE, QUORUM a
 All 250 counts that succeeded were right. The 24 errors were at ALL, during those faults.
 
 Each of the five safeguards is caught when it is removed: the check itself by the third random seed, and the four rules of the binding by a scenario in `LargeResponseTest`.
+With the workload in every seed, random runs also catch unbound replicas, by seed 20. In 400 seeds they caught neither rule for tombstones, which needs a write and its delete around one read.
+The unchanged code passed 1,200 ordinary seeds, and 1,200 with the workload in every seed.
 
 ## What still fails
 

@@ -28,7 +28,7 @@ import dev.tutti.replication.request.WriteAcknowledgement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -54,10 +54,12 @@ final class InMemoryDataService implements DataService {
     private final List<Mutation> mutations = new ArrayList<>();
     private Function<PartitionKey, Optional<RequestFailure>> failures = _ -> Optional.empty();
     private Runnable readListener = () -> {};
-    private final Map<ReplicaBinding, Object> replicasByBinding = new IdentityHashMap<>();
+    private final Map<ReplicaBinding, Integer> replicasByBinding = new HashMap<>();
 
     /** Identifies the replica whose rows are in partitions. */
-    private Object replica = new Object();
+    private int replica;
+
+    private int captureCount;
 
     private boolean areWritesApplied = true;
     private long lastTimestamp;
@@ -146,8 +148,9 @@ final class InMemoryDataService implements DataService {
     Runnable captureRows() {
         var copy = new TreeMap<PartitionKey, NavigableMap<byte[], byte[]>>();
         partitions.forEach((key, rows) -> copy.put(key, new TreeMap<>(rows)));
+        int capturedReplica = ++captureCount;
         return () -> {
-            replica = copy;
+            replica = capturedReplica;
             copy.forEach((key, rows) -> partitions.put(key, new TreeMap<>(rows)));
         };
     }
