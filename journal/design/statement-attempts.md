@@ -75,6 +75,5 @@ before and 677 to 1,194 ns after, and rounds of one process differed by a factor
 
 ## What was left
 
-About 70 lines of `NodeJsPreparedIds` serve only ids that a release before 052ba24f gave to a Node.js session which is
-still running. Answering such an id with `Invalid` would be safe, and would end
-[a false error](../bugs/drivers/nodejs-old-id-false-type-change.md). But those sessions work today, and would need a restart.
+About 70 lines of `NodeJsPreparedIds` served only ids that a release before 052ba24f gave to a Node.js session. They were
+[removed later](../bugs/drivers/nodejs-old-id-false-type-change.md).

@@ -1,4 +1,4 @@
-# An old Node.js id makes an unrelated PREPARE fail (partly fixed)
+# An old Node.js id makes an unrelated PREPARE fail
 
 **Found by** a model-run test of drivers across an upgrade.
 
@@ -7,13 +7,13 @@ statement's bind variables have changed". Nothing is lost, and restarting the cl
 
 **Cause.** The old id has no text checksum, so only a `PREPARE` that yields its key is known to belong to it, and one that fails to compile yields none.
 
-**Fix.** The driver sends its `PREPARE` as soon as it reads `Unprepared`. Once it reuses the stream id of a later request, it has read that response too, so no further `PREPARE` belongs to the id.
+**First fix.** The driver sends its `PREPARE` as soon as it reads `Unprepared`. Once it reuses the stream id of a later request, it has read that response too, so no further `PREPARE` belongs to the id.
+A `PREPARE` that was sent within that round trip still failed.
 
 **Rejected.** Letting any failed `PREPARE` settle the id. If that one was unrelated, the id's own would pass the guard, and the driver would [encode by the wrong types](nodejs-wrong-variable-types.md).
 
-**What remains.** A `PREPARE` that is sent within that round trip still fails. The node receives the same requests if it is the id's own, with changed types, so it has to refuse both.
+**Fix.** Rolling upgrades now start at 052ba24f, whose ids have the checksum. An id without one gets `Invalid` instead of `Unprepared`, so no `PREPARE` has to be matched with it.
 
-**Cost.** One bit per stream id of a connection.
+**Cost.** A Node.js client that has run since before the upgrade to 052ba24f needs a restart.
 
-**Tests.** In `DriverSchemaChangeTest`: `preparesForNodeJsAfterOldIdOfDroppedTable` and `givesNodeJsNoOtherTypesIfItsPrepareFollowsAnUnrelatedInvalidOne`.
-`CqlKnownIssuesTest.preparesForNodeJsConcurrentlyWithOldIdOfDroppedTable` is an expected failure.
+**Tests.** In `DriverSchemaChangeTest`: `preparesForNodeJsConcurrentlyWithIdOfDroppedTable` and `refusesANodeJsIdWithoutATextChecksumWithoutARetry`.

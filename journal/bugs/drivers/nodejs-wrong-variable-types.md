@@ -16,7 +16,7 @@ That driver never gets such a result with other types, or with fewer fields than
 |---|---|
 | Has the id in its cache | `Invalid` at once |
 | Does not know the id | `Unprepared`, and `Invalid` to the `PREPARE` of the same text. The driver's ids hold a checksum of the text in place of the result version, which it never needs |
-| Does not know an id from b18cc03, which has no checksum | A `PREPARE` that yields another key waits until one yields this key, and gets `Invalid` if none does within 2 s |
+| Does not know an id from b18cc03, which has no checksum | [`Invalid` at once](nodejs-old-id-false-type-change.md). At first, a `PREPARE` that yielded another key waited up to 2 s for one that yielded this key |
 
 A table version in the id was rejected: it does not help when the id is current and the node is behind, and b18cc03 accepts no
 longer id, so sessions would not survive an upgrade or a rollback.
@@ -26,15 +26,13 @@ gets no columns from a `PREPARE` that may be such a repeat.
 
 ## Cost and limits
 
-While a client executes an outdated id from b18cc03 at a restarted node, its first `PREPARE` of another statement can fail too.
-
 A client that took wrong types from b18cc03 keeps them until it restarts. No node can notice that, since the id is current and the values are valid, so the changelog has an upgrade step.
 
 ## A stalled client
 
 A later model-run review found that the match relied on time. If the client's `PREPARE` arrived after the 2 s had refused another one, or after its report
-had expired at 30 s, it got the new types. A pending report of this driver now stays until the connection closes. After such a refusal, a `PREPARE` that matches no report
-is refused too, until a request reuses the stream id of a refusal: the client has then read it, and has sent its earlier `PREPARE` before.
+had expired at 30 s, it got the new types. A pending report of this driver now stays until the connection closes.
+
 ## Test
 
 `DriverSchemaChangeTest`: `refusesAChangedTypeWithoutARetry`, `givesNodeJs...` and `givesPython...`.

@@ -2,16 +2,12 @@ package dev.tutti.cql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.datastax.oss.protocol.internal.request.Prepare;
 import com.datastax.oss.protocol.internal.request.Query;
-import com.datastax.oss.protocol.internal.request.Startup;
-import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.testkit.junit.ExpectedFailure;
 import java.nio.ByteBuffer;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The open bugs of the CQL front end that README.md lists. Each test asserts the correct behavior. */
@@ -33,25 +29,5 @@ class CqlKnownIssuesTest {
         assertThat(client.call(new Query("SELECT v FROM t WHERE k = 1")))
                 .as("read of 300 KiB beside a large result")
                 .isInstanceOf(Rows.class);
-    }
-
-    @Test
-    @ExpectedFailure("response to an unrelated PREPARE")
-    void preparesForNodeJsConcurrentlyWithOldIdOfDroppedTable() {
-        TestClient operator = node.connect();
-        operator.run("CREATE TABLE t (k int PRIMARY KEY)", "CREATE TABLE u (k int PRIMARY KEY)");
-        // Like those of b18cc03, the id of another driver has no text checksum.
-        Prepared outdated = operator.prepare("SELECT k FROM ks.t");
-        operator.run("DROP TABLE t");
-        var client = new TestClient(node.simulation, node.loop, node.createService(CqlSettings.DEFAULTS));
-        client.call(new Startup(Map.of("CQL_VERSION", "3.0.0", "DRIVER_NAME", "Apache Cassandra Node.js Driver")));
-        client.call(TestClient.createExecute(outdated));
-        // The next request has another stream id, so the client may have sent it before it read this response.
-        client.send(client.encode(2, new Prepare("SELECT k FROM ks.t")));
-        client.receiveFrame();
-
-        assertThat(client.call(new Prepare("SELECT k FROM ks.u")))
-                .as("response to an unrelated PREPARE")
-                .isInstanceOf(Prepared.class);
     }
 }

@@ -113,21 +113,22 @@ class DriverSchemaChangeTest {
     }
 
     @Test
-    void givesNodeJsNoOtherTypesForAnIdWithoutATextChecksum() {
+    void refusesANodeJsIdWithoutATextChecksumWithoutARetry() {
+        // Like those of b18cc03, the id of another driver has no text checksum.
         Prepared outdated = operator.prepare(UPDATE_NUMBER);
         changeType("float");
         TestClient client = connectAfterRestart(Driver.NODE_JS);
 
-        assertUnprepared(client, outdated);
-
-        assertThat(TestClient.formatError(client.call(new Prepare(UPDATE_NUMBER))))
+        assertThat(TestClient.formatError(client.call(TestClient.createExecute(outdated, TestClient.encodeInt(5)))))
+                .startsWith("INVALID")
                 .contains("clearPrepared");
+
         assertThat(client.call(new Prepare(UPDATE_NUMBER))).isInstanceOf(Prepared.class);
     }
 
     @Test
-    void acceptsANodeJsIdWithoutATextChecksumBesideAnotherPrepare() {
-        Prepared prepared = operator.prepare(UPDATE_NUMBER);
+    void acceptsANodeJsIdBesideAnotherPrepare() {
+        Prepared prepared = connect(node.service, Driver.NODE_JS).prepare(UPDATE_NUMBER);
         TestClient client = connectAfterRestart(Driver.NODE_JS);
         assertUnprepared(client, prepared);
 
@@ -139,22 +140,25 @@ class DriverSchemaChangeTest {
         assertThat(operator.select("SELECT v FROM t")).containsExactly("5");
     }
 
-    @Test
-    void preparesForNodeJsAfterOldIdOfDroppedTable() {
+    @ParameterizedTest
+    @EnumSource(names = {"NODE_JS", "GOCQL"})
+    void preparesForNodeJsConcurrentlyWithIdOfDroppedTable(Driver idFormat) {
         String select = "SELECT k FROM dropped WHERE k = ?";
         operator.run("CREATE TABLE dropped (k int PRIMARY KEY)");
-        Prepared outdated = operator.prepare(select);
+        Prepared outdated = connect(node.service, idFormat).prepare(select);
         operator.run("DROP TABLE dropped");
         TestClient client = connectAfterRestart(Driver.NODE_JS);
-        assertUnprepared(client, outdated);
-        assertThat(TestClient.formatError(client.call(new Prepare(select)))).startsWith("INVALID");
+        client.call(TestClient.createExecute(outdated, TestClient.encodeInt(5)));
+        // The next request has another stream id, so the client may have sent it before it read this response.
+        client.send(client.encode(2, new Prepare(select)));
+        assertThat(TestClient.formatError(client.receiveFrame().message)).startsWith("INVALID");
 
         assertThat(client.call(new Prepare(SELECT_ALL))).isInstanceOf(Prepared.class);
     }
 
     @Test
     void givesNodeJsNoOtherTypesIfItsPrepareFollowsAnUnrelatedInvalidOne() {
-        Prepared outdated = operator.prepare(UPDATE_NUMBER);
+        Prepared outdated = connect(node.service, Driver.NODE_JS).prepare(UPDATE_NUMBER);
         changeType("float");
         TestClient client = connectAfterRestart(Driver.NODE_JS);
         assertUnprepared(client, outdated);
@@ -310,13 +314,13 @@ class DriverSchemaChangeTest {
     }
 
     @Test
-    void givesNodeJsNoOtherTypesIfItsPrepareFollowsTheRefusalOfAnother() {
-        Prepared outdated = operator.prepare(UPDATE_NUMBER);
+    void givesNodeJsNoOtherTypesIfItsPrepareFollowsAnUnrelatedValidOne() {
+        Prepared outdated = connect(node.service, Driver.NODE_JS).prepare(UPDATE_NUMBER);
         changeType("float");
         TestClient client = connectAfterRestart(Driver.NODE_JS);
         assertUnprepared(client, outdated);
         client.send(client.encode(2, new Prepare(SELECT_ALL)));
-        assertThat(TestClient.formatError(client.receiveFrame().message)).contains("clearPrepared");
+        assertThat(client.receiveFrame().message).isInstanceOf(Prepared.class);
 
         client.send(client.encode(3, new Prepare(UPDATE_NUMBER)));
 

@@ -25,7 +25,6 @@ import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.write.BatchPlan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +58,7 @@ final class StatementHandler {
 
     /** Answers the request, now or later, whatever its body holds. */
     void handle(int flags, int streamId, int opcode, ByteReader body) {
-        long requestIndex = preparedIds.noteRequest(streamId);
+
         var context = new StatementContext(session, streamId);
         if (!context.tryAdmit()) {
             return;
@@ -73,7 +72,7 @@ final class StatementHandler {
             planner = switch (opcode) {
                 case Frame.EXECUTE -> decodeExecute(context, body);
                 case Frame.QUERY -> decodeQuery(context, body);
-                case Frame.PREPARE -> decodePrepare(body, requestIndex);
+                case Frame.PREPARE -> decodePrepare(body);
                 default -> decodeBatch(context, body);
             };
         } catch (RuntimeException exception) {
@@ -150,20 +149,11 @@ final class StatementHandler {
         }
     }
 
-    private Planner decodePrepare(ByteReader body, long requestIndex) {
+    private Planner decodePrepare(ByteReader body) {
         String text = Wire.readLongString(body);
         String keyspaceName = session.getKeyspaceName();
-        return attempt -> prepare(attempt, text, keyspaceName, requestIndex);
-    }
-
-    private void prepare(StatementAttempt attempt, String text, @Nullable String keyspaceName, long requestIndex) {
-        compile(attempt, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
-            CompletableFuture<Void> wait =
-                    preparedIds.checkPrepare(statement, attempt.getContext().getStreamId(), requestIndex);
-            if (wait != null) {
-                attempt.continueAfter(wait, _ -> prepare(attempt, text, keyspaceName, requestIndex));
-                return;
-            }
+        return attempt -> compile(attempt, text.length(), () -> statements.prepare(text, keyspaceName), statement -> {
+            preparedIds.checkPrepare(statement);
             attempt.complete(ResultKind.PREPARED, output -> preparedIds.writePrepared(statement, output));
         });
     }

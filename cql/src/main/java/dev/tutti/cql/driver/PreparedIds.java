@@ -8,7 +8,6 @@ import dev.tutti.cql.statement.CompiledStatement;
 import dev.tutti.cql.statement.StatementCache;
 import dev.tutti.cql.statement.StatementId;
 import dev.tutti.cql.types.UserType;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +29,10 @@ public sealed class PreparedIds permits NodeJsPreparedIds {
     /** After a restart, requests in flight and the PREPAREs of other statements briefly look like futile retries. */
     private static final long MIN_FUTILE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    final EventLoop loop;
+    private final EventLoop loop;
     final StatementCache statements;
     final UnpreparedReports reports;
-    private final DriverProfile driver;
+    final DriverProfile driver;
     private long prepareCount;
 
     PreparedIds(EventLoop loop, StatementCache statements, DriverProfile driver, boolean mayEvictPendingReports) {
@@ -43,19 +42,8 @@ public sealed class PreparedIds permits NodeJsPreparedIds {
         reports = new UnpreparedReports(loop, mayEvictPendingReports);
     }
 
-    /**
-     * Throws if the result of a PREPARE of statement would make the client encode values by the wrong types. Returns null
-     * if it may be sent now, or else a future after which the check has to be repeated.
-     */
-    public @Nullable CompletableFuture<Void> checkPrepare(
-            CompiledStatement statement, int streamId, long requestIndex) {
-        return null;
-    }
-
-    /** Returns the requestIndex for {@link #checkPrepare}. */
-    public long noteRequest(int streamId) {
-        return 0;
-    }
+    /** Throws if the result of a PREPARE of statement would make the client encode values by the wrong types. */
+    public void checkPrepare(CompiledStatement statement) {}
 
     StatementId createId(CompiledStatement statement) {
         return statement.id();
@@ -74,7 +62,7 @@ public sealed class PreparedIds permits NodeJsPreparedIds {
                 report.futileRetryCount = 0;
             }
             report.wasPrepared = true;
-            report.prepareOutcome.complete(true);
+            report.isPending = false;
         }
 
         boolean mayReplaceOtherColumns =

@@ -10,7 +10,6 @@ import dev.tutti.cql.statement.StatementId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +24,8 @@ final class UnpreparedReports {
         final StatementId id;
         final long schemaEpoch;
 
-        /** Completes when the PREPARE that follows the last report is answered (true) or refused (false). */
-        CompletableFuture<Boolean> prepareOutcome = new CompletableFuture<>();
+        /** Whether the PREPARE that follows the last report has been neither answered nor refused. */
+        boolean isPending;
 
         /** Whether a PREPARE that yields the key of id is answered with id. */
         boolean keepsId;
@@ -49,10 +48,6 @@ final class UnpreparedReports {
         private Report(StatementId id, long schemaEpoch) {
             this.id = id;
             this.schemaEpoch = schemaEpoch;
-        }
-
-        boolean isPending() {
-            return !prepareOutcome.isDone();
         }
     }
 
@@ -78,7 +73,7 @@ final class UnpreparedReports {
     }
 
     List<Report> listPendingReports() {
-        return reportsByKey.values().stream().filter(Report::isPending).toList();
+        return reportsByKey.values().stream().filter(report -> report.isPending).toList();
     }
 
     /** Returns the report of id, which is now pending, or throws Overloaded if it cannot be stored. */
@@ -90,8 +85,7 @@ final class UnpreparedReports {
         Report report = previous != null && previous.id.equals(id) && previous.schemaEpoch == schemaEpoch
                 ? previous
                 : new Report(id, schemaEpoch);
-        report.prepareOutcome =
-                previous != null && previous.isPending() ? previous.prepareOutcome : new CompletableFuture<>();
+        report.isPending = true;
         report.lastReportNanos = loop.getClock().getMonotonicNanos();
         reportsByKey.putLast(id.key(), report);
         if (expiryTimer == null) {
@@ -115,7 +109,7 @@ final class UnpreparedReports {
     }
 
     private boolean isRemovable(Report report) {
-        return mayEvictPending || !report.isPending();
+        return mayEvictPending || !report.isPending;
     }
 
     private void removeExpiredReports() {

@@ -81,10 +81,6 @@ public final class StatementContext {
         warnings = Stream.concat(warnings.stream(), Stream.of(warning)).toList();
     }
 
-    public int getStreamId() {
-        return streamId;
-    }
-
     public StatementMemory getMemory() {
         return memory;
     }
