@@ -22,8 +22,8 @@ No error or warning showed. With the limits, both scripts lose 0 of 100.
 | Warn instead of refusing | Applications rarely read warnings, and the write is still lost |
 | **Refuse outside two limits** | Chosen. Two comparisons per statement, and no state |
 
-The lead is limited to 2 s: a trusted node may be 1 s off, and the client gets the same. The lag is limited to 10 s, because it includes the network's delay and the
-driver's retries; that is the Python driver's request timeout. Both defaults grow with `cluster.max_clock_offset`.
+The lead is limited to 2 s: a trusted node may be 1 s off, and the client gets the same. The lag is limited to 15 s, because it includes the network's delay and the
+driver's retries. The first choice was 10 s, the Python driver's request timeout, and [refused the Node.js driver's failover](../bugs/clocks/nodejs-failover-refused.md). Both defaults grow with `cluster.max_clock_offset`.
 
 ## Decisions
 
@@ -82,4 +82,4 @@ To treat a step of all clocks as an uncertainty, and not as an outage, `ClockMon
 
 ## What remains
 
-[Errors within the limits, and errors that all machines share](../bugs/clocks/undetectable-clock-errors.md). A request that the network delays for over 10 s gets `Invalid`, whose message names that cause too.
+[Errors within the limits, and errors that all machines share](../bugs/clocks/undetectable-clock-errors.md). A request that the network delays for over 15 s gets `Invalid`, whose message names that cause too.

@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  * @param maxPageBytes a page ends early once it has this size; an unpaged result fails at 16 times this size
  * @param statementCacheBytes the estimated size of the prepared-statement cache, and of the plan cache
  * @param maxTimestampLead how far a write's timestamp may be ahead of the node's clock; it hides later writes that long
- * @param maxTimestampLag how far a request's default timestamp may be behind the node's clock when the request arrives
+ * @param maxTimestampLag how far a request's default timestamp may be behind the node's clock when the request arrives.
+ *     It must exceed the drivers' timeouts: the Node.js driver tries another node after 12 s, with the same timestamp
  * @param statementOrderTolerance statements whose timestamps differ by at most this are applied in either order. It lets a
  *     TRUNCATE or DROP succeed while its table is being written, and absorbs the differences between clients' clocks. Zero,
  *     because a statement that is delayed by less can then delete or undo a later one. Raise it if tables are truncated
@@ -47,7 +48,7 @@ public record CqlSettings(
             4 << 20,
             32L << 20,
             Duration.ofSeconds(2),
-            Duration.ofSeconds(10),
+            Duration.ofSeconds(15),
             Duration.ZERO,
             false,
             false);

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ClientClockTest {
     /** Exceeds the default of cql.max_timestamp_lag. */
-    private static final Duration PAUSE = Duration.ofSeconds(13);
+    private static final Duration PAUSE = Duration.ofSeconds(18);
 
     private TestCluster cluster;
     private CqlSession session;
@@ -48,7 +48,7 @@ class ClientClockTest {
                 .hasMessageContainingAll("s ahead of this node's clock", "cql.max_timestamp_lead is 60 s");
         assertThatThrownBy(() -> insertWithClockError(2, Duration.ofSeconds(-30)))
                 .isInstanceOf(InvalidQueryException.class)
-                .hasMessageContainingAll("s behind this node's clock", "cql.max_timestamp_lag is 10 s");
+                .hasMessageContainingAll("s behind this node's clock", "cql.max_timestamp_lag is 15 s");
         insertWithClockError(3, Duration.ofSeconds(30));
 
         assertThat(session.execute("SELECT id FROM test.pairs").all())

@@ -92,7 +92,7 @@ final class WriteClockPolicy {
         }
         throw CqlException.invalid(skew + " It could lose to earlier writes. Synchronize the client's clock, as with"
                 + " NTP. To backdate a write, or to repeat one that was delayed that long, give its timestamp with"
-                + " USING TIMESTAMP");
+                + " USING TIMESTAMP. If this was a retry, an earlier attempt may have been applied");
     }
 
     private static void refuseIfUncertain(RequestTime time, String skew) {

@@ -128,7 +128,7 @@ class ConfigurationTest {
         var narrow = Configuration.load(null, Map.of("cluster.max_clock_offset", "100ms"));
 
         assertThat(wide.cql().maxTimestampLead()).hasSeconds(6);
-        assertThat(wide.cql().maxTimestampLag()).hasSeconds(14);
+        assertThat(wide.cql().maxTimestampLag()).hasSeconds(19);
         assertThat(narrow.cql().maxTimestampLead()).hasSeconds(2);
         assertThat(wide.withOverrides(Map.of("cql.max_timestamp_lag", "1000000h"))
                         .cql()

@@ -71,16 +71,30 @@ class ClientClockTest {
         assertThat(response.error()).isEqualTo(ErrorCode.INVALID);
         assertThat(response.message())
                 .containsPattern("is 30(\\.0\\d*)? s behind this node's clock")
-                .contains("cql.max_timestamp_lag is 10 s", "Synchronize", "USING TIMESTAMP");
+                .contains("cql.max_timestamp_lag is 15 s", "Synchronize", "USING TIMESTAMP");
         assertThat(execute(QUORUM, SELECT, -30_000).values()).containsExactly(1);
     }
 
     @Test
     void acceptsTimestampsUpToTheLimits() {
-        assertThat(execute(QUORUM, INSERT_FIRST, -10_005).error()).isEqualTo(ErrorCode.INVALID);
-        assertThat(execute(QUORUM, INSERT_FIRST, -9_995).error()).isNull();
+        assertThat(execute(QUORUM, INSERT_FIRST, -15_005).error()).isEqualTo(ErrorCode.INVALID);
+        assertThat(execute(QUORUM, INSERT_FIRST, -14_995).error()).isNull();
         assertThat(execute(QUORUM, INSERT_FIRST, 2_050).error()).isEqualTo(ErrorCode.INVALID);
         assertThat(execute(QUORUM, INSERT_FIRST, 1_995).error()).isNull();
+    }
+
+    /** That driver repeats a request on another node after its default timeout, with the first attempt's timestamp. */
+    @Test
+    void acceptsFailoverOfNodeJsDriver() {
+        long timestamp = getTimestamp(0);
+        coordinator.getProcess().pause();
+        var _ = client.execute(QUORUM, INSERT_FIRST, timestamp);
+        scenario.simulation.runFor(Duration.ofSeconds(12));
+
+        CqlResponse response = scenario.simulation.await(otherClient.execute(QUORUM, INSERT_FIRST, timestamp));
+
+        assertThat(response.error()).isNull();
+        assertThat(scenario.executeStatement(otherClient, SELECT)).containsExactly(1);
     }
 
     @ParameterizedTest

@@ -131,7 +131,7 @@ class AbandonedAttemptTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {900, 5_000, 9_900})
+    @ValueSource(ints = {900, 5_000, 9_900, 14_900})
     void refusesWriteOfSlowClientUntilItsClockPassesTruncate(int lagMillis) {
         long lagMicros = TimeUnit.MILLISECONDS.toMicros(lagMillis);
         requireSuccess(promptClient, TRUNCATE);
