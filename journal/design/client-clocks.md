@@ -41,7 +41,7 @@ a future timestamp could not be restored. It also judged each partition of a bat
 | Case | How the node knows |
 |---|---|
 | The request waited in the socket of a paused process | Its gossip ticks have just had a gap |
-| The machine was paused with its clocks, so every timestamp is ahead | It asks a peer before it refuses a lead. Only refused writes pay that round trip |
+| The machine was paused with its clocks, so every timestamp is ahead | It asks a peer, and blames only a timestamp that [exceeds the limit by both clocks](../bugs/clocks/short-pause-blames-client.md). Only refused writes pay that round trip |
 | The node is cut off, and may have drifted | Its time has an uncertainty |
 
 The first version asked whether the pause was recent when it judged the write. The simulator showed in 2 of 900 seeds that a request can be read

@@ -123,7 +123,7 @@ final class InMemoryDataService implements DataService {
     }
 
     @Override
-    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
+    public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
     }
 

@@ -122,7 +122,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
     }
 
     @Override
-    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
+    public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         callback.onSuccess(true);
     }
 

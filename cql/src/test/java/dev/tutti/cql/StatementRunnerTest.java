@@ -36,7 +36,7 @@ final class StatementRunnerTest {
                 attempt -> attempt.retry(RetryReason.OUTDATED_PLAN),
                 attempt -> attempt.retry(RetryReason.MEMORY_SHORTAGE),
                 attempt -> attempt.retry(new RetryReason.IntentConflict(CompletableFuture.completedFuture(true))),
-                StatementAttempt::retryUnlessClockIsConfirmed);
+                attempt -> attempt.retryUnlessClockIsConfirmed(Long.MAX_VALUE));
     }
 
     @ParameterizedTest

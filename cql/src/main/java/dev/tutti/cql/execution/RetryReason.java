@@ -15,7 +15,7 @@ public sealed interface RetryReason {
     record MemoryShortage() implements RetryReason {}
 
     /** The attempt needs the current time, and only a peer can reveal that this machine was paused with its clocks. */
-    record UnconfirmedClock(RequestTime time) implements RetryReason {}
+    record UnconfirmedClock(RequestTime time, long maxLagMicros) implements RetryReason {}
 
     /** A TRUNCATE or DROP would delete the write; see {@link dev.tutti.cluster.schema.WriteGate.Delayed}. */
     record IntentConflict(CompletableFuture<Boolean> intentsEnd) implements RetryReason {}

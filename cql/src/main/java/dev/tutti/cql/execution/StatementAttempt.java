@@ -219,10 +219,14 @@ public final class StatementAttempt {
         return getTime();
     }
 
-    /** Only a peer can reveal that this machine was paused with its clocks, so the statement starts over after asking one. */
-    public void retryUnlessClockIsConfirmed() {
+    /**
+     * Only a peer can reveal that this machine was paused with its clocks, so the statement starts over after asking one.
+     *
+     * @param maxLagMicros see {@link dev.tutti.replication.request.DataService#confirmClock}
+     */
+    public void retryUnlessClockIsConfirmed(long maxLagMicros) {
         if (!context.hasPassedClockCheck()) {
-            retry(new RetryReason.UnconfirmedClock(getTime()));
+            retry(new RetryReason.UnconfirmedClock(getTime(), maxLagMicros));
         }
     }
 
@@ -230,7 +234,7 @@ public final class StatementAttempt {
     public void recordTimeFunction() {
         hasTimeFunction = true;
         if (context.getKind() == RequestKind.READ) {
-            retryUnlessClockIsConfirmed();
+            retryUnlessClockIsConfirmed(Long.MAX_VALUE);
         }
     }
 

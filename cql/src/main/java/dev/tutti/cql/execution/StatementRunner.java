@@ -40,7 +40,7 @@ public final class StatementRunner {
             case RetryReason.OutdatedPlan _ -> countOutdatedPlan(next.getContext());
             // The next attempt waits for a larger reservation before it reads.
             case RetryReason.MemoryShortage _ -> NO_WAIT;
-            case RetryReason.UnconfirmedClock(RequestTime time) -> confirmClock(next, time);
+            case RetryReason.UnconfirmedClock(RequestTime time, long maxLagMicros) -> confirmClock(next, time, maxLagMicros);
             case RetryReason.IntentConflict(var intentsEnd) -> waitUntilIntentsEnd(next, intentsEnd);
         };
         next.continueAfter(
@@ -56,9 +56,9 @@ public final class StatementRunner {
                         "The schema changed " + MAX_OUTDATED_PLAN_COUNT + " times during the statement"));
     }
 
-    private static CompletableFuture<Void> confirmClock(StatementAttempt next, RequestTime time) {
+    private static CompletableFuture<Void> confirmClock(StatementAttempt next, RequestTime time, long maxLagMicros) {
         var confirmation = new CompletableFuture<Void>();
-        next.getShard().getDataService().confirmClock(time, new RequestCallback<>() {
+        next.getShard().getDataService().confirmClock(time, maxLagMicros, new RequestCallback<>() {
             @Override
             public void onSuccess(Boolean isConfirmed) {
                 next.getContext().recordPassedClockCheck();

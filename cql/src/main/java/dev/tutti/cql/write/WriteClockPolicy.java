@@ -62,14 +62,16 @@ final class WriteClockPolicy {
     private static void checkLead(StatementAttempt attempt, long timestamp, String subject, String remedy) {
         RequestTime time = attempt.getTime();
         Duration maxLead = attempt.getShard().getSettings().maxTimestampLead();
-        if (timestamp <= time.wallMicros() || timestamp - time.wallMicros() <= TimeUnit.MICROSECONDS.convert(maxLead)) {
+        // The maximum prevents an overflow.
+        long excessMicros = Math.max(timestamp, time.wallMicros()) - time.wallMicros() - TimeUnit.MICROSECONDS.convert(maxLead);
+        if (excessMicros <= 0) {
             return;
         }
         String skew = describeSkew(subject, timestamp, "ahead of", time.wallMicros(), "lead", maxLead);
         refuseIfUncertain(time, skew);
-        // After a pause of this machine with its clocks, every correct timestamp is ahead. An ended attempt ignores the
-        // error.
-        attempt.retryUnlessClockIsConfirmed();
+        // After a pause of this machine with its clocks, every correct timestamp is ahead. So the client is blamed only
+        // if it exceeds the limit by a peer's clock too. An ended attempt ignores the error.
+        attempt.retryUnlessClockIsConfirmed(excessMicros);
         throw CqlException.invalid(
                 skew + " It would hide later writes. " + remedy + ". Timestamps are microseconds since the Unix epoch");
     }

@@ -14,8 +14,10 @@ public interface DataService {
     /**
      * Succeeds with true once a peer has confirmed that time is not behind, as it is after a pause of
      * the machine with its clocks. The only node of a cluster succeeds at once.
+     *
+     * @param maxLagMicros how far time may be behind the peer's; at most twice cluster.max_clock_offset is allowed anyway
      */
-    void confirmClock(RequestTime time, RequestCallback<Boolean> callback);
+    void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback);
 
     /**
      * HLC times and replicates a mutation, whose rows it takes ownership of and modifies. A timestamp that the

@@ -64,8 +64,8 @@ final class PartitionSampler implements DataService {
     }
 
     @Override
-    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
-        delegate.confirmClock(time, callback);
+    public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
+        delegate.confirmClock(time, maxLagMicros, callback);
     }
 
     @Override

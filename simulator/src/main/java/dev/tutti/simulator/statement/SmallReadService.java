@@ -57,7 +57,7 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     }
 
     @Override
-    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
-        delegate.confirmClock(time, callback);
+    public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
+        delegate.confirmClock(time, maxLagMicros, callback);
     }
 }

@@ -96,6 +96,11 @@ public final class PauseGuard {
         return time.toWallMicros(creationNanos);
     }
 
+    /** Returns an origin that a peer also refutes if time is more than lagLimitMicros behind its own. */
+    public long toWallOriginMicros(RequestTime time, long lagLimitMicros) {
+        return toWallOriginMicros(time) - Math.max(0, maxLagMicros - lagLimitMicros);
+    }
+
     private long getMonotonicMicros() {
         return TimeUnit.NANOSECONDS.toMicros(shard.getMonotonicNanos() - creationNanos);
     }

@@ -70,8 +70,8 @@ public final class ShardRouter implements DataService {
     }
 
     @Override
-    public void confirmClock(RequestTime time, RequestCallback<Boolean> callback) {
-        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.toWallOriginMicros(time), verdict -> {
+    public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
+        home.pauseGuard.checkClockUnlessIsolated(home.pauseGuard.toWallOriginMicros(time, maxLagMicros), verdict -> {
             switch (verdict) {
                 case CONFIRMED -> callback.onSuccess(true);
                 case BEHIND -> callback.onFailure(UNTRUSTED_CLOCK);

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client with a wrong clock gets an error that names it, and a client with a right one is not blamed. */
@@ -184,19 +185,21 @@ class ClientClockTest {
         assertThat(scenario.simulation.await(response).message()).contains("This node was paused");
     }
 
-    @Test
-    void blamesNoClientAfterAPauseWithStoppedClocks() {
+    /** A short pause is within the difference that two trusted clocks may have, but still adds to the client's lead. */
+    @ParameterizedTest
+    @CsvSource({"30000, 0", "2010, 0", "800, 1500"})
+    void blamesNoClientAfterAPauseWithStoppedClocks(long pauseMillis, long errorMillis) {
         coordinator.getProcess().pause();
         coordinator.getMachine().getClock().setRate(0, false);
         // Only the answer to the node's own question may reveal the pause.
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(message -> message.getRpcMethod().startsWith("gossip"));
-        scenario.simulation.runFor(LONG_PAUSE);
+        scenario.simulation.runFor(Duration.ofMillis(pauseMillis));
         coordinator.getMachine().getClock().setRate(1, false);
         coordinator.getProcess().resume();
 
-        assertThat(execute(QUORUM, INSERT_FIRST, 0).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+        assertThat(execute(QUORUM, INSERT_FIRST, errorMillis).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
     @ParameterizedTest
