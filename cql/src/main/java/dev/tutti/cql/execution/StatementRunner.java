@@ -40,7 +40,8 @@ public final class StatementRunner {
             case RetryReason.OutdatedPlan _ -> countOutdatedPlan(next.getContext());
             // The next attempt waits for a larger reservation before it reads.
             case RetryReason.MemoryShortage _ -> NO_WAIT;
-            case RetryReason.UnconfirmedClock(RequestTime time, long maxLagMicros) -> confirmClock(next, time, maxLagMicros);
+            case RetryReason.UnconfirmedClock(RequestTime time, long maxLagMicros) ->
+                confirmClock(next, time, maxLagMicros);
             case RetryReason.IntentConflict(var intentsEnd) -> waitUntilIntentsEnd(next, intentsEnd);
         };
         next.continueAfter(

@@ -63,7 +63,8 @@ final class WriteClockPolicy {
         RequestTime time = attempt.getTime();
         Duration maxLead = attempt.getShard().getSettings().maxTimestampLead();
         // The maximum prevents an overflow.
-        long excessMicros = Math.max(timestamp, time.wallMicros()) - time.wallMicros() - TimeUnit.MICROSECONDS.convert(maxLead);
+        long excessMicros =
+                Math.max(timestamp, time.wallMicros()) - time.wallMicros() - TimeUnit.MICROSECONDS.convert(maxLead);
         if (excessMicros <= 0) {
             return;
         }
