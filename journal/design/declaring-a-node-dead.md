@@ -44,6 +44,12 @@ The atom that would reveal such a batch is the superseded one, which is gone. So
 periods of a few seconds, 29 of 32 did. A receiver that dropped all writes took 433 seeds to catch. The node now reports the
 tokens that stay behind, which an operator needs too, and the checker excuses only those. That receiver is now caught by the fourth seed.
 
+**The last replica.** A watermark says that the replicas of that time had an atom. It says nothing once all of them are
+declared dead. The first version read everything only if the keyspace's factor was 1 at the time of the handover. A model-made
+test raised the factor after the replacement, and lost 107 of 107 writes; another replaced both of two replicas, and lost 131 of 131.
+Both nodes reported success, and told the operator to empty the only copy. The excluding epoch now records the keyspaces of which
+the disk was the last replica. A record by range would send less, but would put up to 8 KiB per keyspace into the metadata.
+
 **Not done.** The original of a copied directory is still a member, at another address. It exits when it learns that, and
 says that it keeps its writes at ONE. Its peers have seen later log positions of the same disk id, so it may begin a rebuild
 before it could hand anything over.

@@ -144,7 +144,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
             }
         };
         exclusion = context.log().withholdExclusions(this::isDeclaredDead).thenCompose(metadata -> {
-            var failure = new ExclusionException(metadata, true);
+            var failure = new ExclusionException(metadata, localNode.diskId(), true);
             termination.completeExceptionally(failure);
             return CompletableFuture.failedFuture(failure);
         });
@@ -263,7 +263,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         });
         return gossiper.start().thenCompose(_ -> relocate(listener)).thenApply(_ -> {
             if (getMetadata().getNode(localNode.id()) == null) {
-                throw new ExclusionException(getMetadata(), true);
+                throw new ExclusionException(getMetadata(), localNode.diskId(), true);
             }
             context.log().addListener(this::stopIfRelocated);
             return this;

@@ -96,8 +96,7 @@ record HolderSurvey(int nodeId, boolean isReplacement, Map<Integer, List<HeldRan
         if (peer.state() == NodeState.REMOVING || reported.rebuilding().get(range)) {
             return Holding.LOST;
         }
-        boolean mayBeRebuilding = MemberHistory.of(metadata).mayBeRebuilding(peer)
-                && replicas.getAdmissionEpoch(peer.id()) == peer.incarnationEpoch();
+        boolean mayBeRebuilding = MemberHistory.of(metadata).mayBeRebuilding(peer, replicas);
         return reported.held().get(range) || (isReplacement && !mayBeRebuilding) ? Holding.HELD : Holding.UNKNOWN;
     }
 

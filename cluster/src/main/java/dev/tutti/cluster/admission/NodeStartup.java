@@ -165,7 +165,7 @@ public final class NodeStartup {
     static NodeInfo requireDisk(ClusterMetadata metadata, long diskId) {
         NodeInfo node = metadata.getNodeByDiskId(diskId);
         if (node == null || node.state() == NodeState.REMOVING) {
-            throw new ExclusionException(metadata, false);
+            throw new ExclusionException(metadata, diskId, false);
         }
         return node;
     }

@@ -66,9 +66,25 @@ final class MembershipEditor {
     }
 
     private void recordDeadDisk(NodeInfo node) {
-        if (builder.isEnabled(ClusterFeature.MEMBER_HISTORY)) {
-            builder.history = builder.history.withDeadDisk(node.diskId());
+        if (!builder.isEnabled(ClusterFeature.MEMBER_HISTORY)) {
+            return;
         }
+        builder.history = builder.history.withDeadDisk(node.diskId());
+        for (KeyspaceMetadata keyspace : builder.keyspaces.values()) {
+            if (keyspace.replicaSets().streamValues().anyMatch(replicas -> isLastReplica(node, replicas))) {
+                builder.history =
+                        builder.history.withLastReplica(new MemberHistory.LastReplica(node.diskId(), keyspace.id()));
+            }
+        }
+    }
+
+    private boolean isLastReplica(NodeInfo node, ReplicaSet replicas) {
+        return replicas.isCurrent(node.id())
+                && Arrays.stream(replicas.current())
+                        .filter(peerId -> peerId != node.id())
+                        .mapToObj(this::requireNode)
+                        .allMatch(peer ->
+                                peer.state() == NodeState.REMOVING || builder.history.mayBeRebuilding(peer, replicas));
     }
 
     private void joinNode(Candidate candidate) {

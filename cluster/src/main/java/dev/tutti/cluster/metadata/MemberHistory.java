@@ -8,25 +8,47 @@ import java.util.stream.Stream;
  * What the metadata keeps about departures, replacements and overrides. Each list is in the order of its additions.
  *
  * @param deadDiskIds the disks that were removed or replaced, as opposed to decommissioned
+ * @param lastReplicas those of the dead disks
  * @param rebuiltDiskIds the replacements that have rebuilt all ranges that they took over
  * @param certificates those that present and former members have used
  */
 public record MemberHistory(
         List<Long> deadDiskIds,
+        List<LastReplica> lastReplicas,
         List<Long> rebuiltDiskIds,
         List<Certificate> certificates,
         List<AcceptedDataLoss> dataLosses) {
-    public static final MemberHistory EMPTY = new MemberHistory(List.of(), List.of(), List.of(), List.of());
+    public static final MemberHistory EMPTY = new MemberHistory(List.of(), List.of(), List.of(), List.of(), List.of());
 
     private static final int MAX_DISK_COUNT = 4096;
     private static final int MAX_CERTIFICATE_COUNT = 8192;
     private static final int MAX_DATA_LOSS_COUNT = 64;
 
+    /** A dead disk had a range of the keyspace whose other replicas were all empty or dead, if it had any. */
+    public record LastReplica(long diskId, int keyspaceId) {}
+
     /** @param fingerprint the SHA-256 hash of the certificate, in hexadecimal */
     public record Certificate(int nodeId, String address, String fingerprint) {}
 
+    public MemberHistory {
+        lastReplicas = Objects.requireNonNullElse(lastReplicas, List.of());
+    }
+
     public static MemberHistory of(ClusterMetadata metadata) {
         return Objects.requireNonNullElse(metadata.getCheckpoint().history(), EMPTY);
+    }
+
+    /** Returns whether node took the range over with an empty disk, and may still lack its data. */
+    public boolean mayBeRebuilding(NodeInfo node, ReplicaSet replicas) {
+        return mayBeRebuilding(node) && replicas.getAdmissionEpoch(node.id()) == node.incarnationEpoch();
+    }
+
+    /** Returns whether the members may lack even the repaired data that a dead disk has of keyspace. */
+    public boolean wasLastReplica(long diskId, KeyspaceMetadata keyspace) {
+        // A disk that was declared dead during an upgrade has no record.
+        return deadDiskIds.contains(diskId)
+                ? lastReplicas.contains(new LastReplica(diskId, keyspace.id()))
+                : keyspace.replication().factor() == 1;
     }
 
     /** Returns whether node started empty, and may still lack writes that its predecessor acknowledged. */
@@ -52,27 +74,42 @@ public record MemberHistory(
     }
 
     public MemberHistory withDeadDisk(long diskId) {
-        return new MemberHistory(append(deadDiskIds, diskId, MAX_DISK_COUNT), rebuiltDiskIds, certificates, dataLosses);
+        return new MemberHistory(
+                append(deadDiskIds, diskId, MAX_DISK_COUNT), lastReplicas, rebuiltDiskIds, certificates, dataLosses);
+    }
+
+    public MemberHistory withLastReplica(LastReplica replica) {
+        return new MemberHistory(
+                deadDiskIds, append(lastReplicas, replica, MAX_DISK_COUNT), rebuiltDiskIds, certificates, dataLosses);
     }
 
     public MemberHistory withRebuiltDisk(long diskId) {
-        return new MemberHistory(deadDiskIds, append(rebuiltDiskIds, diskId, MAX_DISK_COUNT), certificates, dataLosses);
+        return new MemberHistory(
+                deadDiskIds, lastReplicas, append(rebuiltDiskIds, diskId, MAX_DISK_COUNT), certificates, dataLosses);
     }
 
     public MemberHistory withCertificate(Certificate certificate) {
         return new MemberHistory(
-                deadDiskIds, rebuiltDiskIds, append(certificates, certificate, MAX_CERTIFICATE_COUNT), dataLosses);
+                deadDiskIds,
+                lastReplicas,
+                rebuiltDiskIds,
+                append(certificates, certificate, MAX_CERTIFICATE_COUNT),
+                dataLosses);
     }
 
     public MemberHistory withDataLoss(AcceptedDataLoss loss) {
         return dataLosses.stream().anyMatch(loss::isSameLoss)
                 ? this
                 : new MemberHistory(
-                        deadDiskIds, rebuiltDiskIds, certificates, append(dataLosses, loss, MAX_DATA_LOSS_COUNT));
+                        deadDiskIds,
+                        lastReplicas,
+                        rebuiltDiskIds,
+                        certificates,
+                        append(dataLosses, loss, MAX_DATA_LOSS_COUNT));
     }
 
     public MemberHistory withoutDataLosses() {
-        return new MemberHistory(deadDiskIds, rebuiltDiskIds, certificates, List.of());
+        return new MemberHistory(deadDiskIds, lastReplicas, rebuiltDiskIds, certificates, List.of());
     }
 
     /** Adds item unless it is present, and drops the oldest items beyond maxCount. */

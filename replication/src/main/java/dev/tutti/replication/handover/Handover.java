@@ -75,7 +75,7 @@ public final class Handover {
                                     environment.shards().get(shard).eventLoop(),
                                     engines.get(shard),
                                     Shards.selectRanges(shard, engines.size(), metadata.getRangeCount()),
-                                    metadata,
+                                    exclusion,
                                     client)
                             .run())
                     .thenAccept(report::addReport);

@@ -1,5 +1,6 @@
 package dev.tutti.replication.handover;
 
+import dev.tutti.cluster.ExclusionException;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -27,6 +28,7 @@ final class ShardHandover {
     private final EventLoop shardLoop;
     private final StorageEngine storage;
     private final ClusterMetadata metadata;
+    private final long diskId;
     private final HandoverClient client;
     private final BitSet pendingRanges;
     private final HandoverReport report = HandoverReport.createEmpty();
@@ -41,12 +43,13 @@ final class ShardHandover {
             EventLoop shardLoop,
             StorageEngine storage,
             BitSet ranges,
-            ClusterMetadata metadata,
+            ExclusionException exclusion,
             HandoverClient client) {
         this.controlLoop = controlLoop;
         this.shardLoop = shardLoop;
         this.storage = storage;
-        this.metadata = metadata;
+        metadata = exclusion.getMetadata();
+        diskId = exclusion.getDiskId();
         this.client = client;
         pendingRanges = ranges;
         progressNanos = client.getNowNanos();
@@ -79,7 +82,7 @@ final class ShardHandover {
             damage.getRanges().stream().filter(pendingRanges::get).forEach(report.damagedRanges()::add);
             pendingRanges.andNot(damage.getRanges());
         }
-        return new UnrepairedScan(storage, metadata, states, pendingRanges);
+        return new UnrepairedScan(storage, metadata, diskId, states, pendingRanges);
     }
 
     /** Returns whether another batch follows. */

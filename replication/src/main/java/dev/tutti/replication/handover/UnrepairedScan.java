@@ -2,6 +2,7 @@ package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
+import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.AtomCursor;
@@ -25,7 +26,7 @@ import java.util.Map;
 
 /**
  * Reads the atoms of a shard that no other replica is known to have: those above the range watermark, and all those of a
- * keyspace with one replica. A partition becomes one mutation, because an atom of one write may have superseded an atom of
+ * keyspace of which it was the last replica. A partition becomes one mutation, because an atom of one write may have superseded an atom of
  * another. Create it on the shard's loop; advance it off the loop, from one thread at a time.
  */
 final class UnrepairedScan implements AutoCloseable {
@@ -53,18 +54,23 @@ final class UnrepairedScan implements AutoCloseable {
     private final AtomCursor atom = new AtomCursor();
 
     UnrepairedScan(
-            StorageEngine storage, ClusterMetadata metadata, Map<Integer, StoredWatermarks> states, BitSet ranges) {
+            StorageEngine storage,
+            ClusterMetadata metadata,
+            long diskId,
+            Map<Integer, StoredWatermarks> states,
+            BitSet ranges) {
         this.metadata = metadata;
         droppedTableBound = findMinimum(
                 states.values().stream().map(StoredWatermarks::watermarks).toList());
         states.forEach((keyspaceId, state) -> {
             KeyspaceMetadata keyspace = metadata.getKeyspace(keyspaceId);
-            // The watermark of an only replica shows nothing about other nodes.
-            boolean hasOneReplica = keyspace != null && keyspace.replication().factor() == 1;
+            // A watermark shows nothing about the nodes that have taken a range over without a source.
+            boolean isLastReplica =
+                    keyspace != null && MemberHistory.of(metadata).wasLastReplica(diskId, keyspace);
             boundsByKeyspaceId.put(
                     keyspaceId,
                     Arrays.stream(state.watermarks())
-                            .map(watermark -> hasOneReplica && watermark != StoredWatermarks.NO_WHOLE_REPLICA
+                            .map(watermark -> isLastReplica && watermark != StoredWatermarks.NO_WHOLE_REPLICA
                                     ? ScanRequest.ALL_HLC_TIMES
                                     : watermark)
                             .toArray());

@@ -192,32 +192,86 @@ class HandoverTest {
         assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
-    @Test
-    void handsOverAllRowsOfKeyspaceWithOneReplica() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void handsOverAllRowsOfOnlyReplica(int laterFactor) {
         formCluster(Layouts.createFixedLayout(4, 1, LONG_GRACE_SECONDS).withAcceptedDataLoss());
         writeThroughNode(scenario.createValue(0, 1));
         cutOffNode();
-        node.markRetired();
-        SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
-        replacement.setReplacedAddress(node.getAddress());
-        scenario.isolateNode(node);
-        replacement.start();
-        scenario.simulation.runUntil(replacement::isServing);
-        scenario.simulation.await(replacement.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
+        acceptDataLoss(startReplacement());
+        changeFactor(laterFactor);
 
         assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
         assertThat(scenario.readAtAll(key)).containsExactly(1);
     }
 
+    @Test
+    void handsOverRepairedRowsOnceAllReplicasWereReplaced() {
+        formCluster(Layouts.createFixedLayout(6, 2, LONG_GRACE_SECONDS).withAcceptedDataLoss());
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        cutOffNode();
+        SimulatedNode peer = listReplicas().getFirst();
+        peer.getMachine().losePower();
+        peer.getMachine().getDisk().erase();
+        peer.setReplacedAddress(peer.getAddress());
+        peer.start();
+        scenario.simulation.runUntil(peer::isServing);
+        acceptDataLoss(startReplacement(), peer);
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1);
+    }
+
+    /** The repaired row is older than the grace period, and would keep its partition back. */
+    @Test
+    void handsOverOnlyUnrepairedWritesAfterFactorWasLoweredToOne() {
+        formCluster(Layouts.createFixedLayout(4, 3, 120));
+        scenario.writeToAll(key, scenario.createValue(0, 1));
+        scenario.simulation.runFor(Duration.ofSeconds(130));
+        cutOffNode();
+        writeThroughNode(scenario.createValue(1, 2));
+        excludeNode(false);
+        changeFactor(1);
+
+        assertThat(healAndAwaitExit().getResult()).isEqualTo(Result.COMPLETE);
+        assertThat(scenario.readAtAll(key)).containsExactly(1, 2);
+    }
+
+    private void changeFactor(int factor) {
+        scenario.cluster.apply(
+                new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(factor)));
+        scenario.converge();
+    }
+
+    private SimulatedNode startReplacement() {
+        node.markRetired();
+        SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
+        replacement.setReplacedAddress(node.getAddress());
+        scenario.isolateNode(node);
+        replacement.start();
+        return replacement;
+    }
+
+    private void acceptDataLoss(SimulatedNode... replacements) {
+        scenario.simulation.runUntil(replacements[0]::isServing);
+        scenario.simulation.runFor(DETECTION_TIME);
+        for (SimulatedNode replacement : replacements) {
+            scenario.simulation.await(
+                    replacement.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
+        }
+    }
+
+    private List<SimulatedNode> listReplicas() {
+        int range = Tokens.getRange(
+                key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
+        return scenario.cluster.listNodes(replica ->
+                scenario.cluster.getKeyspace().replicaSets().get(range).isCurrent(replica.getNodeId()));
+    }
+
     private void formCluster(ClusterLayout layout) {
         scenario = new Scenario(1, layout);
         key = scenario.createKey(0);
-        int range = Tokens.getRange(
-                key.token(), scenario.cluster.getLatestMetadata().getRangeCount());
-        node = scenario.cluster
-                .listNodes(replica ->
-                        scenario.cluster.getKeyspace().replicaSets().get(range).isCurrent(replica.getNodeId()))
-                .getLast();
+        node = listReplicas().getLast();
         nodeId = node.getNodeId();
         scenario.cluster.setFailureHandler((_, failure) -> exits.add((HandoverException) failure));
     }
@@ -236,10 +290,7 @@ class HandoverTest {
         node.markRetired();
         scenario.simulation.runFor(DETECTION_TIME);
         if (isReplaced) {
-            SimulatedNode replacement = scenario.cluster.addNode(node.getRack());
-            replacement.setReplacedAddress(node.getAddress());
-            scenario.isolateNode(node);
-            replacement.start();
+            startReplacement();
         } else {
             scenario.cluster.apply(new RingChange.RemoveNode(nodeId));
         }
