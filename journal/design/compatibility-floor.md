@@ -1,0 +1,38 @@
+# One compatibility floor
+
+## Problem
+
+Commit 052ba24f spoke internode protocol versions 3 and 4. Ten classes each had a private constant equal to 4, and 13 source files
+named the commit b18cc03. The workarounds were not small: `tutti snapshot` verified and filtered the files of old nodes itself, a
+restore created a role in three steps, and the guard against paused clocks had a mode for peers without a clock method. Every
+new feature would have had to work at both versions, and no test ran a real old node.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep version 3 | About 450 lines of main source and two test classes stay, and each new message needs two fallbacks |
+| Refuse every directory whose metadata is at version 3 | Simple, but stored data must open in every later release |
+| **Refuse version 3 on the wire, and read a stored member's version as at least 4** | Chosen. An older cluster stops, upgrades and starts. Its first start needs no epoch, so it needs no acceptor |
+
+`ClusterFeature` replaces the constants. A feature names the version that enables it, and `ArchitectureTest` keeps request
+handling from comparing versions.
+
+A node of 052ba24f that still runs at version 3 connects, because its handshake offers version 4. It can compute another
+checkpoint from the same log entry. The hash in each decision reveals that, and the node then fetches the checkpoint. The
+changelog asks for version 4 before a rolling upgrade, so this is only a second line of defence.
+
+## What was not done
+
+- **A restore's state stays in the table's comment.** The plan was a component of `TableMetadata`. But a node of 052ba24f reads
+  and writes the comment during an upgrade, so both forms and a migration between them would have existed at once. `RestoreState`
+  now types the one stored form, and replaces two parsers. A component becomes worthwhile when the floor passes version 4.
+- **There is no `RpcErrorCode`.** Three callers matched the text of "the method is not being served", all to recognize
+  version 3. They went with it, and the enum would have had no user. One fixed text remains on the wire: it tells a caller to fetch a
+  large response in parts.
+- **Message components that version 4 reads are still sent**, such as `acceptsEmptyPages`, although every peer now sets them alike.
+
+## How it is tested
+
+`RollingRestartTest.upgradesPreviousReleaseWithoutClientError` builds 052ba24f from the history, and upgrades three of its nodes one at
+a time under checked load. It takes one node back, and changes the schema through every node at each stage. The fixtures cover stored data.
