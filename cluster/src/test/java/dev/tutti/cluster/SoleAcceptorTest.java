@@ -125,6 +125,28 @@ class SoleAcceptorTest {
     }
 
     @Test
+    void startsNoReplacementOfJoinerWhoseAdmissionOnlyAcceptorHasStored() {
+        startCluster(1, 2);
+        founder.propose(createKeyspace("music", 1));
+        cluster.runForSeconds(5);
+        peer.machine.getDisk().setCapacityBytes(0);
+        Node joiner = startJoiner();
+        cluster.waitUntil(TIMEOUT, () -> founder.getMetadata().getNodes().size() == 3);
+        peer.machine.losePower();
+        joiner.machine.losePower();
+        joiner.machine.getDisk().erase();
+
+        joiner.start(seeds, joiner.getAddress());
+        cluster.runForSeconds(60);
+
+        assertThat(joiner.seedClient.findWaitCause())
+                .hasValueSatisfying(cause -> assertThat(cause).contains("a second member", peer.getAddress()));
+        peer.machine.getDisk().setCapacityBytes(Long.MAX_VALUE);
+        peer.start(seeds, null);
+        cluster.waitUntil(TIMEOUT, joiner::isServing);
+    }
+
+    @Test
     void waitsForNoMemberWithTimedDiskProofs() {
         startCluster(1, 2);
         founder.trustsTimedDiskProofs = true;

@@ -38,7 +38,8 @@ final class AdmissionBarrier {
         // A node that was admitted no earlier has passed this barrier with an epoch that lists the member.
         boolean hasPassed = localNode != null && localNode.incarnationEpoch() >= member.incarnationEpoch();
         // An image that lists the replaced disk gets no answer from it, and all other members may be lost too.
-        return hasPassed || member.isReplacement()
+        // That holds only once the member has served: no second member may have stored the replaced disk either.
+        return hasPassed || (member.isReplacement() && member.state() != NodeState.ADMITTED)
                 ? CompletableFuture.completedFuture(null)
                 : requireSecondHolder(member.incarnationEpoch(), member.incarnationEpoch());
     }
