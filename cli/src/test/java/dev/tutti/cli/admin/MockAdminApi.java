@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 final class MockAdminApi {
     enum Fault {
         CLOSE_CONNECTION,
-        NEVER_RESPOND
+        NEVER_RESPOND,
+        NOT_FOUND
     }
 
     private MockAdminApi() {}
@@ -35,6 +36,9 @@ final class MockAdminApi {
                         byte[] body = AdminJson.encode(response);
                         exchange.sendResponseHeaders(200, body.length);
                         exchange.getResponseBody().write(body);
+                    }
+                    if (response == Fault.NOT_FOUND) {
+                        exchange.sendResponseHeaders(404, -1);
                     }
                     if (response != Fault.NEVER_RESPOND) {
                         exchange.close();

@@ -56,6 +56,7 @@ final class AdminRoutes {
         return Stream.of(
                         routes.createQueries(),
                         routes.createCommands(),
+                        routes.createOverrides(),
                         routes.createSnapshotCommands(),
                         StatusPage.createRoutes())
                 .flatMap(List::stream)
@@ -76,6 +77,20 @@ final class AdminRoutes {
                         AdminEndpoint.REQUESTS, _ -> target.getMonitor().getRequestReport()));
     }
 
+    private List<HttpRoute> createOverrides() {
+        HttpRoute trustDisk = createLoggedRoute(
+                AdminEndpoint.TRUST_DISK,
+                request -> target.trustDisk(DiskOverride.Mode.of(request.notRestored(), request.acceptDataLoss())));
+        HttpRoute recoverMetadata = createLoggedRoute(
+                AdminEndpoint.RECOVER_METADATA,
+                request -> target.getClusterForRemoval().recoverMetadata(request.acceptDataLoss()));
+        return List.of(
+                trustDisk,
+                recoverMetadata,
+                new HttpRoute("/api/trust-disk", Access.COMMAND, trustDisk.handler()),
+                new HttpRoute("/api/recover-metadata", Access.COMMAND, recoverMetadata.handler()));
+    }
+
     private List<HttpRoute> createCommands() {
         return List.of(
                 HttpRoute.ofEndpoint(
@@ -88,13 +103,6 @@ final class AdminRoutes {
                 createCommand(AdminEndpoint.REPAIR, this::startRepair),
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),
                 createCommand(AdminEndpoint.COMPACT, _ -> target.getDataNode().compact()),
-                createLoggedRoute(
-                        AdminEndpoint.TRUST_DISK,
-                        request -> target.trustDisk(
-                                DiskOverride.Mode.of(request.notRestored(), request.acceptDataLoss()))),
-                createLoggedRoute(
-                        AdminEndpoint.RECOVER_METADATA,
-                        request -> target.getClusterForRemoval().recoverMetadata(request.acceptDataLoss())),
                 createCommand(
                         AdminEndpoint.DECOMMISSION,
                         _ -> getCluster()

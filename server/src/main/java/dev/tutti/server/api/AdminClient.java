@@ -133,6 +133,10 @@ public final class AdminClient implements AutoCloseable {
             request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
         }
         HttpResponse<byte[]> response = send(request);
+        if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
+            throw new AdminException(options.host() + " has no path " + response.uri().getPath()
+                    + ", so nothing changed. It probably runs another release; use that release's command");
+        }
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
             throw new AdminException(options.host() + ": "
                     + AdminJson.decode(response.body(), AdminEndpoint.Failure.class)

@@ -151,13 +151,16 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     public static final AdminEndpoint<CompletionRequest, Empty> COMPLETE_RESTORE =
             createCommand("restore/complete", CompletionRequest.class);
 
-    /** The operator's override: this node's disk counts as current although no peer can confirm that. */
+    /**
+     * The operator's override: this node's disk counts as current although no peer can confirm that. Nodes serve the
+     * overrides without the path segment "override" too, but an earlier release ignores the request's fields there.
+     */
     public static final AdminEndpoint<OverrideRequest, OverrideReport> TRUST_DISK =
-            new AdminEndpoint<>("/api/trust-disk", true, OverrideRequest.class, OverrideReport.class);
+            new AdminEndpoint<>("/api/override/trust-disk", true, OverrideRequest.class, OverrideReport.class);
 
     /** The operator's override for the permanent loss of a majority of the metadata acceptors. */
     public static final AdminEndpoint<OverrideRequest, OverrideReport> RECOVER_METADATA =
-            new AdminEndpoint<>("/api/recover-metadata", true, OverrideRequest.class, OverrideReport.class);
+            new AdminEndpoint<>("/api/override/recover-metadata", true, OverrideRequest.class, OverrideReport.class);
 
     private static <R> AdminEndpoint<Empty, R> createQuery(String name, Class<R> responseType) {
         return new AdminEndpoint<>("/api/" + name, false, Empty.class, responseType);
