@@ -60,12 +60,27 @@ public final class DiskOverride {
         return collectFromShards(shard -> shard.storageHealth()
                         .recoverDamagedBlocks()
                         .thenApply(_ -> shard.convergence().listUnreadyReplicas()))
-                .thenCompose(unready -> cluster.inspectMetadata().thenCompose(trust -> overrideAll(unready, trust)));
+                .thenCompose(unready -> cluster.inspectMetadata()
+                        .thenCompose(trust -> describeData(unready, Kind.COPIED::equals, false)
+                                .map(data -> overrideCopy(unready, trust, data))
+                                .orElseGet(() -> overrideAll(unready, trust))));
+    }
+
+    /** A copied directory refutes --not-restored, for its votes too. */
+    private CompletableFuture<OverrideReport> overrideCopy(
+            List<UnreadyReplica> unready, MetadataTrust trust, String data) {
+        return mode == Mode.NOT_RESTORED
+                ? CompletableFuture.completedFuture(new OverrideReport(
+                        List.of(),
+                        List.of(data + ": the data directory is a copy, so --not-restored does not apply; start the"
+                                + " other replicas, or add --accept-data-loss")))
+                : new DiskOverride(cluster, shards, Mode.ACCEPT_DATA_LOSS).overrideAll(unready, trust);
     }
 
     private CompletableFuture<OverrideReport> overrideAll(List<UnreadyReplica> unready, MetadataTrust trust) {
         Set<UnreadyReplica> permitted = unready.stream()
                 .filter(replica -> replica.kind() == Kind.UNCONFIRMED
+                        || replica.kind() == Kind.COPIED
                         || (replica.kind() == Kind.INCOMPLETE && mode != Mode.NOT_RESTORED))
                 .collect(Collectors.toSet());
         CompletableFuture<?> record = describeData(permitted, this::isAtRisk, isAtRisk(trust))

@@ -23,7 +23,7 @@ record BootHistory(
         long fileIdentity,
         boolean hasUnconfirmedRollback) {
     static final long UNCONFIRMED = -1;
-    static final BootHistory EMPTY = new BootHistory(List.of(), UNCONFIRMED, 0, 0, false);
+    static final BootHistory EMPTY = createEmpty(0);
 
     private static final int MAX_BOOT_COUNT = 256;
 
@@ -32,6 +32,10 @@ record BootHistory(
 
     /** How a starting shard found its disk; see {@link Boot}. */
     record Recovery(long position, long uptimeMillis, boolean isMarked, long fileIdentity) {}
+
+    static BootHistory createEmpty(long fileIdentity) {
+        return new BootHistory(List.of(), UNCONFIRMED, 0, fileIdentity, false);
+    }
 
     /** Returns the history in which the current start ended as recovered and a new one has begun. */
     BootHistory startBoot(long bootId, Recovery recovered) {

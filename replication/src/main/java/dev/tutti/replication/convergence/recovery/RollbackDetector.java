@@ -12,6 +12,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.ReshardedState;
 import dev.tutti.replication.convergence.state.StateStore;
 import dev.tutti.storage.StorageHealth;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -67,13 +68,12 @@ public final class RollbackDetector {
     /** Gives the new shard with that index a history; logPosition is where the old shards' last start ended. */
     public static void importHistory(ReshardedState state, int shard, long logPosition) {
         state.listRecords(BOOTS).stream()
-                .mapToLong(old -> old.boots().getLast().bootNumber())
-                .max()
-                .ifPresent(lastBootNumber -> state.putRecord(
+                .max(Comparator.comparingLong(old -> old.boots().getLast().bootNumber()))
+                .ifPresent(latest -> state.putRecord(
                         BOOTS,
                         state.loadRecord(BOOTS, shard)
-                                .orElse(BootHistory.EMPTY)
-                                .addResharding(lastBootNumber + 1, logPosition)
+                                .orElse(BootHistory.createEmpty(latest.fileIdentity()))
+.addResharding(latest.boots().getLast().bootNumber() + 1, logPosition)
                                 .withUnconfirmedRollback(state.listRecords(BOOTS).stream()
                                         .anyMatch(BootHistory::hasUnconfirmedRollback))));
     }

@@ -76,6 +76,25 @@ class OverrideTest {
     }
 
     @Test
+    void trustsCopiedDirectoryOnlyIfDataLossIsAccepted() {
+        startCluster(3);
+        var image = first.getMachine().getDisk().createImage();
+        scenario.getNode(1).getMachine().losePower();
+        scenario.getNode(2).getMachine().losePower();
+        restartAfterPowerLoss(() -> first.getMachine().getDisk().restoreFiles(image));
+
+        OverrideReport refusal = trustDisk(Mode.NOT_RESTORED);
+
+        assertThat(refusal.changes()).isEmpty();
+        assertThat(refusal.waits()).singleElement().asString().contains(ALL_RANGES, "is a copy");
+        assertThat(listDataLosses(first)).isEmpty();
+
+        assertThat(trustDisk(Mode.BOTH).changes())
+                .containsExactly("accepted the loss of data in " + ALL_RANGES + ", and the node's metadata and votes");
+        assertThat(listDataLosses(first)).singleElement().asString().contains("trust-disk", ALL_RANGES);
+    }
+
+    @Test
     void givesUpDamagedSoleReplicaOnlyIfDataLossIsAccepted() {
         startCluster(1);
         scenario.damageAllRows(first);
