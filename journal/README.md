@@ -74,6 +74,7 @@
 ## reviews
 
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
+- [Testing founding and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Independent review](reviews/review.md)

@@ -17,6 +17,10 @@ The node lists its waiting replicas, records the loss, and overrides only the li
 **Wrong guess.** `recover-metadata` first recorded its loss in an ordinary epoch. That epoch selected three acceptors again, of which one was lost and one had a full disk, and so undid the recovery.
 The forced epoch now carries the record.
 
+Two more were [found by a test](../reviews/founding-test.md). `--not-restored` confirmed a directory that the node knew to be a copy. And a node of 052ba24f ignored both options,
+so the commands now use paths that it lacks. They refuse it even with `--accept-data-loss`, because it would neither list nor record the loss.
+
 **What no design can fix.** An operator's `--accept-data-loss` serves what the remaining disks have, and the rest exists nowhere. A false `--not-restored` is an old image that nothing reveals: if the node could tell, it would not need the statement.
+Damage to the last frames of a log looks like a write that a power loss interrupted. Only a peer that has those writes reveals it, and the override skips that peer.
 
 **Tests.** `OverrideTest` asserts each mode's effect, report and record. A random fault of the simulator runs `--not-restored` on every node that was never restored, and the checker excuses nothing for it.

@@ -17,6 +17,7 @@ Larger clusters meet the condition anyway, so `AdmissionBarrier` has no case for
 
 - The barrier first applied to replacements too. After `recover-metadata` with two of three nodes lost, the first replacement became an acceptor and waited for the other lost node,
   so no majority remained. A test on real processes found that. Replacements are exempt: an image that lists the replaced disk gets no answer from it.
+- That exemption first covered a joiner that was still `ADMITTED`. No second member may know such a node, so its replacement grew the cluster unnoticed: 35 of 35 reads were stale.
 - A join beside a member that is down could likewise leave a cluster without keyspaces with no majority. A sole acceptor therefore reaches its peer before it proposes a join.
 - With several acceptors, one that is being replaced or removed counts as having answered. Here it must not: the old ring shows the other member as down, which invites exactly that command.
   An empty disk at a member's address does not count either.

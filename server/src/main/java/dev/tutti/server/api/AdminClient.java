@@ -134,8 +134,9 @@ public final class AdminClient implements AutoCloseable {
         }
         HttpResponse<byte[]> response = send(request);
         if (response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND) {
-            throw new AdminException(options.host() + " has no path " + response.uri().getPath()
-                    + ", so nothing changed. It probably runs another release; use that release's command");
+            throw new AdminException(
+                    options.host() + " has no path " + response.uri().getPath()
+                            + ", so nothing changed. It probably runs another release; use that release's command");
         }
         if (response.statusCode() != HttpURLConnection.HTTP_OK) {
             throw new AdminException(options.host() + ": "

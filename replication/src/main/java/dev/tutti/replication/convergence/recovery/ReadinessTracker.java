@@ -201,7 +201,8 @@ public final class ReadinessTracker {
     }
 
     private UnreadyReplica classifyReplica(RangeReplica replica) {
-        UnreadyReplica.Kind kind = rollbacks.isUnconfirmedCopy() ? UnreadyReplica.Kind.COPIED : UnreadyReplica.Kind.UNCONFIRMED;
+        UnreadyReplica.Kind kind =
+                rollbacks.isUnconfirmedCopy() ? UnreadyReplica.Kind.COPIED : UnreadyReplica.Kind.UNCONFIRMED;
         if (replica.getPhase() != Phase.WHOLE) {
             long requiredHlcTime = context.closedTimestampClock().getHlcTimeBound(replica.getSuspicionNanos());
             kind = ReadinessRules.isRebuildExhausted(replica, requiredHlcTime)

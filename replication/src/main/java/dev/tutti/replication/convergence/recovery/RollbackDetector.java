@@ -73,7 +73,7 @@ public final class RollbackDetector {
                         BOOTS,
                         state.loadRecord(BOOTS, shard)
                                 .orElse(BootHistory.createEmpty(latest.fileIdentity()))
-.addResharding(latest.boots().getLast().bootNumber() + 1, logPosition)
+                                .addResharding(latest.boots().getLast().bootNumber() + 1, logPosition)
                                 .withUnconfirmedRollback(state.listRecords(BOOTS).stream()
                                         .anyMatch(BootHistory::hasUnconfirmedRollback))));
     }
