@@ -70,6 +70,10 @@ That leaves a first replacement that is down again before the end of its rebuild
 A precondition sees only the epoch before its entry, so two replacements in one entry would each count the other's old disk.
 The guard remembers which nodes it has passed for that epoch.
 
+A seed of 052ba24f admits any replacement. In a mixed cluster, a model-made test replaced the second holder through such a seed,
+and QUORUM reads missed 144 of 144 writes. A replacement therefore asks by a method that those seeds lack, and goes on to its
+next seed. A replacement that itself runs 052ba24f is still unchecked there.
+
 A replica that is down and damaged still counts, since nobody knows of the damage. That is the loss of two disks of a range.
 
 ## Accepted data loss

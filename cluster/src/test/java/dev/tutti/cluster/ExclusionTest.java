@@ -64,6 +64,29 @@ class ExclusionTest {
                 .hasMessageContainingAll(lost.getAddress(), "--node-is-stopped");
     }
 
+    /** A seed of 052ba24f serves only cluster.admit, and does not check that a replacement is safe. */
+    @Test
+    void asksNoSeedOfEarlierReleaseToAdmitReplacement() {
+        TestCluster cluster = TestCluster.start(3);
+        Node oldSeed = cluster.get(0);
+        Node node = cluster.get(2);
+        cluster.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.target().address().equals(oldSeed.getAddress())
+                        && message.getRpcMethod().equals("cluster.admitReplacement"));
+        node.machine.losePower();
+        node.machine.getDisk().erase();
+
+        node.start(List.of(oldSeed.getAddress()), node.getAddress());
+        cluster.runForSeconds(60);
+
+        assertThat(node.startup).isNotDone();
+        assertThat(node.seedClient.findWaitCause().orElseThrow()).contains("an upgraded member in --seeds");
+        node.machine.killProcess();
+        node.start(List.of(oldSeed.getAddress(), cluster.get(1).getAddress()), node.getAddress());
+        cluster.waitUntil(TIMEOUT, node::isServing);
+    }
+
     @Test
     void needsNoConfirmationAtSameAddressOrOnceReplacementIsMember() {
         TestCluster cluster = TestCluster.start(3);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tutti.cluster.change.RingChange.Candidate;
+import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcMethod;
 import java.util.List;
 import java.util.UUID;
@@ -24,6 +25,11 @@ final class AdmissionProtocol {
             boolean acceptsDataLoss) {
         AdmissionRequest {
             requireNonNull(candidate, "candidate");
+        }
+
+        /** A disk that has lost its metadata replaces nobody, even if its settings still name an address. */
+        boolean isReplacement() {
+            return replacedAddress != null && formerClusterId == null;
         }
     }
 
@@ -58,9 +64,18 @@ final class AdmissionProtocol {
     static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT =
             new RpcMethod<>("cluster.admit", AdmissionRequest.class, AdmissionResponse.class);
 
+    /** Unknown to a seed without {@link RemovalGuard#proposeReplacement}, which would admit any replacement. */
+    static final RpcMethod<AdmissionRequest, AdmissionResponse> ADMIT_REPLACEMENT =
+            new RpcMethod<>("cluster.admitReplacement", AdmissionRequest.class, AdmissionResponse.class);
+
     /** Asks whether the process at an address has this disk id, and still waits for its admission. */
     static final RpcMethod<Long, Boolean> CONFIRM_DISK =
             new RpcMethod<>("cluster.confirmDisk", Long.class, Boolean.class);
 
     private AdmissionProtocol() {}
+
+    static void registerAdmission(Rpc rpc, Rpc.Handler<AdmissionRequest, AdmissionResponse> handler) {
+        rpc.register(ADMIT, handler);
+        rpc.register(ADMIT_REPLACEMENT, handler);
+    }
 }

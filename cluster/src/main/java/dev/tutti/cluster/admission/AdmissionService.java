@@ -61,7 +61,7 @@ public final class AdmissionService {
             RemovalGuard removals,
             EpochBroadcaster broadcaster) {
         var service = new AdmissionService(context, proposer, acceptor, guard, removals, broadcaster);
-        context.rpc().register(AdmissionProtocol.ADMIT, (_, request) -> service.handleRequest(request));
+        AdmissionProtocol.registerAdmission(context.rpc(), (_, request) -> service.handleRequest(request));
     }
 
     private CompletableFuture<AdmissionResponse> handleRequest(AdmissionRequest request) {

@@ -99,7 +99,7 @@ public final class SeedClient {
                     new MembershipException(OperatorConfirmations.describeMissingStopConfirmation(replacedAddress)));
         }
         ForeignProbes.register(rpc, settings.clusterName(), founder::recordProbe);
-        rpc.register(AdmissionProtocol.ADMIT, (_, _) -> CompletableFuture.completedFuture(describeOwnState()));
+        AdmissionProtocol.registerAdmission(rpc, (_, _) -> CompletableFuture.completedFuture(describeOwnState()));
         rpc.register(
                 AdmissionProtocol.CONFIRM_DISK, (_, diskId) -> CompletableFuture.completedFuture(isWaitingAs(diskId)));
         rpc.register(
@@ -178,15 +178,14 @@ public final class SeedClient {
         }
         String seed = otherSeeds.get(seedIndex);
         long timeoutNanos = settings.toNanos(AdmissionProtocol.ADMISSION_TIMEOUT_INTERVALS);
-        return rpc.call(Endpoint.ofControl(seed), AdmissionProtocol.ADMIT, request, timeoutNanos)
+        var method = request.isReplacement() ? AdmissionProtocol.ADMIT_REPLACEMENT : AdmissionProtocol.ADMIT;
+        return rpc.call(Endpoint.ofControl(seed), method, request, timeoutNanos)
                 .thenApply(response -> {
                     lastAnswerNanos = loop.getClock().getMonotonicNanos();
                     return checkSnapshot(response);
                 })
                 .exceptionally(failure -> AdmissionResponse.of(
-                        Verdict.RETRY,
-                        Futures.unwrap(failure).getMessage()
-                                + (isNewNode() ? "; for a new cluster, start all seeds and run `tutti found`" : "")))
+                        Verdict.RETRY, Futures.unwrap(failure).getMessage() + describeRemedy()))
                 .thenCompose(response -> {
                     String reason = "waiting for seed " + seed + ": " + response.reason();
                     if (response.snapshot() != null) {
@@ -201,6 +200,14 @@ public final class SeedClient {
                     }
                     return askSeeds(seedIndex + 1, response.verdict() == Verdict.EMPTY ? obstacle : reason);
                 });
+    }
+
+    /** Returns the end of the message about a seed that has not answered. */
+    private String describeRemedy() {
+        if (request.isReplacement()) {
+            return "; during an upgrade, a replacement needs an upgraded member in --seeds";
+        }
+        return isNewNode() ? "; for a new cluster, start all seeds and run `tutti found`" : "";
     }
 
     private void endPass(Optional<String> obstacle, @Nullable CompletableFuture<Boolean> passRequest) {
