@@ -11,20 +11,25 @@
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)
+- [Clients with wrong clocks](design/client-clocks.md)
 - [Clock faults that all nodes share](design/cluster-clock.md)
 - [Reads from data larger than memory](design/cold-reads.md)
 - [Compaction strategy](design/compaction.md)
+- [One compatibility floor](design/compatibility-floor.md)
 - [From a CQL request to row lists and back](design/cql-execution.md)
 - [Replication options, roles and values that differed from Cassandra](design/cql-semantics.md)
 - [Importing CSV from cqlsh, DSBulk and spreadsheets](design/csv-dialects.md)
+- [Declaring a node dead](design/declaring-a-node-dead.md)
 - [Reads among deleted rows](design/deleted-rows.md)
 - [Draining without client errors](design/draining.md)
 - [The event loop and the transport](design/event-loop.md)
+- [A cluster is founded only on request](design/explicit-founding.md)
 - [Filtering](design/filtering.md)
 - [Failure detection](design/gossip.md)
 - [The collector, the heap and the number of shards](design/heap.md)
 - [Catch-up by hints or by rounds](design/hints.md)
 - [Imports with original timestamps](design/imports.md)
+- [One response shows each write whole, at any size](design/large-responses.md)
 - [A row need not fit in memory](design/large-rows.md)
 - [Large writes and bulk loads](design/large-writes.md)
 - [The launcher and local clusters](design/launcher.md)
@@ -35,8 +40,10 @@
 - [Starting at a new address](design/new-addresses.md)
 - [One log per node](design/node-log.md)
 - [Shedding load](design/overload.md)
+- [An override says what it risks](design/override-confirmations.md)
 - [Placement](design/placement.md)
 - [Prepared statements after a schema change](design/prepared-statement-ids.md)
+- [Reads as plan, load and merge](design/read-plan.md)
 - [Reads of partitions that are being written](design/read-repair.md)
 - [Options rejected before the first line of code](design/rejected-options.md)
 - [The state of a replica](design/replica-state.md)
@@ -49,13 +56,18 @@
 - [Shards on few threads](design/shard-threads.md)
 - [A paused, silent or slow replica](design/slow-replicas.md)
 - [Snapshots and restore](design/snapshots.md)
+- [An old image of a sole acceptor learns of the growth](design/sole-acceptor-growth.md)
 - [Statements planned by stale metadata](design/stale-metadata.md)
+- [Standard names](design/standard-names.md)
+- [A statement's attempts, and one profile per driver](design/statement-attempts.md)
+- [Statements are ordered by the client's timestamp](design/statement-order.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
 - [Upgrades without a stop](design/upgrades.md)
 - [Frozen user-defined types](design/user-defined-types.md)
 - [Verifying copies under load](design/verify.md)
 - [Warming up a restarted node](design/warm-up.md)
+- [Who must answer](design/who-must-answer.md)
 - [A page shows each write whole](design/whole-pages.md)
 
 ## measurements
@@ -73,8 +85,8 @@
 
 ## reviews
 
+- [Test of the limits on clients' clocks and of statement attempts](reviews/client-clocks-test.md)
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
-- [Testing founding and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Independent review](reviews/review.md)
@@ -96,12 +108,14 @@
 - [A node that was paused with its clocks coordinated by the old time and schema](bugs/clocks/frozen-vm-coordinates.md)
 - [An isolated node stored its drifted time as now()](bugs/clocks/isolated-node-stores-drifted-now.md)
 - [The wall clock decided whether a restored disk could have lost a keyspace](bugs/clocks/lost-keyspace-wall-clock.md)
+- [The Node.js driver's failover was refused as a slow clock](bugs/clocks/nodejs-failover-refused.md)
 - [A column that was dropped and added while all clocks were ahead lost later writes](bugs/clocks/readded-column-clocks-ahead.md)
 - [A restarted peer did not reveal a pause](bugs/clocks/restarted-peer-hides-pause.md)
 - [A resumed node evaluates now() by its old time](bugs/clocks/resumed-node-uses-old-now.md)
 - [A resumed machine answered by its old time until a peer's first gossip](bugs/clocks/resumed-vm-before-first-message.md)
 - [A second pause hid the one during which a TRUNCATE had arrived](bugs/clocks/second-stall-hides-first.md)
 - [After all clocks were slewed ahead and corrected, short grace periods refused writes for minutes](bugs/clocks/shared-drift-refuses-writes.md)
+- [A short pause with stopped clocks blamed a correct client](bugs/clocks/short-pause-blames-client.md)
 - [Slow round trips confirmed no clock](bugs/clocks/slow-round-trips-confirm-no-clock.md)
 - [Old measurements confirmed a drifting clock](bugs/clocks/stale-clock-samples.md)
 - [A statement acted on a clock reading that no peer confirmed](bugs/clocks/statement-uses-unconfirmed-time.md)
@@ -227,7 +241,7 @@
 - [The metadata grew with each moved range](bugs/membership/metadata-grows-with-moves.md)
 - [Metadata above 64 MiB reached no other node](bugs/membership/metadata-over-message-limit.md)
 - [A leftover node of an older cluster stopped the founder of an established one](bugs/membership/old-cluster-stops-founder.md)
-- [An epoch from a cluster of one or two nodes confirmed itself (partly open)](bugs/membership/old-epoch-with-sole-acceptor.md)
+- [An epoch from a cluster of one or two nodes confirmed itself](bugs/membership/old-epoch-with-sole-acceptor.md)
 - [`recover-metadata` was refused while every live node was leaving](bugs/membership/recover-metadata-refused-while-leaving.md)
 - [`recover-metadata` could make a full node the only acceptor](bugs/membership/recovery-selects-full-acceptor.md)
 - [`remove-node` skipped its check for a serving node](bugs/membership/remove-node-check-skipped.md)
