@@ -31,7 +31,7 @@ public record StorageStatistics(
         long writtenBytes,
         long flushedBytes,
         long compactedBytes,
-        long ingestedBytes,
+
         long readCount,
         long cacheHitCount,
         long diskReadCount,

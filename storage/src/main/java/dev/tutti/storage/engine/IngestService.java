@@ -46,7 +46,6 @@ final class IngestService {
     private final Supplier<CompletableFuture<Void>> commitBarrier;
     private final Runnable commitListener;
     private final List<StagedRun> openIngests = new ArrayList<>();
-    private long ingestedBytes;
 
     /** @param commitBarrier completes once a commit may proceed */
     IngestService(
@@ -78,10 +77,6 @@ final class IngestService {
         var ranges = new BitSet();
         openIngests.forEach(ingest -> ranges.or(ingest.ranges));
         return ranges;
-    }
-
-    long getIngestedBytes() {
-        return ingestedBytes;
     }
 
     private final class StagedRun implements Ingest {
@@ -195,7 +190,6 @@ final class IngestService {
                     manifest -> manifest.addLiveFiles(shippedFiles)
                             .addFiles(writtenFiles, manifest.discardSequence(), chooseRun),
                     () -> {
-                        ingestedBytes += SortedFile.sumSizes(files);
                         var changedRanges = new BitSet();
                         files.forEach(file -> changedRanges.or(file.getRanges()));
                         changedRanges.and(ranges);

@@ -454,7 +454,6 @@ public final class LsmEngine implements StorageEngine {
                 writtenBytes,
                 writes.getFlushedBytes(),
                 compactor.getWrittenBytes(),
-                ingests.getIngestedBytes(),
                 reads.getReadCount(),
                 reads.getCacheHitCount(),
                 reads.getDiskReadCount(),
