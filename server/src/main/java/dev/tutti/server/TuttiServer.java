@@ -29,7 +29,6 @@ import dev.tutti.server.monitoring.NodeMonitor;
 import dev.tutti.server.monitoring.StatusCollector;
 import dev.tutti.server.runtime.DiskFileSystem;
 import dev.tutti.server.runtime.Linux;
-import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.runtime.ThreadPriorities;
 import dev.tutti.server.tuning.HeapTuner;
@@ -37,7 +36,6 @@ import dev.tutti.server.warmup.ClassPreloader;
 import dev.tutti.server.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * One running node, through the states of {@link ProcessState}. A life-cycle thread starts it, does its periodic
  * blocking work, and shuts it down. Thread-safe.
  */
-public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonitor.ServerFacts, StartupListener {
+public final class TuttiServer implements AutoCloseable, AdminTarget, StartupListener {
     private static final Logger LOGGER = LoggerFactory.getLogger(TuttiServer.class);
 
     private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
@@ -280,30 +278,14 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
         return requireMember().monitor();
     }
 
-    @Override
-    public long getUsableDiskBytes() {
-        return usableDiskBytes;
-    }
-
-    @Override
-    public int getClientConnectionCount() {
+    private NodeMonitor.ServerFacts collectFacts() {
         ClientListener listener = clientListener;
-        return listener == null ? 0 : listener.getConnectionCount();
-    }
-
-    @Override
-    public Optional<String> findPeerIncompatibility() {
-        return stack.getNetwork().findRecentIncompatibility();
-    }
-
-    @Override
-    public Optional<Instant> getCertificateExpiry() {
-        return stack.getTls().getCertificateExpiry();
-    }
-
-    @Override
-    public NodeThreads getThreads() {
-        return stack.getThreads();
+        return new NodeMonitor.ServerFacts(
+                state,
+                usableDiskBytes,
+                listener == null ? 0 : listener.getConnectionCount(),
+                stack.getTls().getCertificateExpiry(),
+                stack.getNetwork().findRecentIncompatibility());
     }
 
     private Member requireMember() {
@@ -353,7 +335,8 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, NodeMonito
                 cluster.getStartKind(),
                 cluster.getLocalNodeId(),
                 cluster.getMetadata().getEpoch());
-        var monitor = new NodeMonitor(stack.getControlLoop(), services.dataNode(), services.requestMonitor(), this);
+        var monitor =
+                new NodeMonitor(stack.getThreads(), services.dataNode(), services.requestMonitor(), this::collectFacts);
         monitor.start();
         var heapTuner = new HeapTuner(configuration.node().shards());
         heapTuner.tuneHeap();

@@ -310,8 +310,8 @@ class TuttiServerTest {
     }
 
     private AdminClient createAdminClient() {
-        return new AdminClient(AdminClient.Options.withoutCredentials(
-                FIRST_ADDRESS, configuration.admin().port()));
+        return new AdminClient(
+                new AdminClient.Options(FIRST_ADDRESS, configuration.admin().port(), null, "", null));
     }
 
     private CqlSession openSession() {

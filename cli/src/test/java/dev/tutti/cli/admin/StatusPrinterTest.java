@@ -22,7 +22,7 @@ class StatusPrinterTest {
             true,
             false,
             1,
-            NodeReport.Traffic.NONE,
+            new NodeReport.Traffic(0, 0, 0, List.of()),
             WATERMARK_MICROS,
             3000,
             0,

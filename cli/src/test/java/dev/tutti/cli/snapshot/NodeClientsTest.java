@@ -18,7 +18,7 @@ class NodeClientsTest {
     void abandonsCallToUnresponsiveNodeBeforeItsTimeout() throws IOException {
         try (var unresponsiveNode = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
                 var nodes = new NodeClients(address -> new AdminClient(
-                        AdminClient.Options.withoutCredentials(address, unresponsiveNode.getLocalPort())))) {
+                        new AdminClient.Options(address, unresponsiveNode.getLocalPort(), null, "", null)))) {
             String address = unresponsiveNode.getInetAddress().getHostAddress();
 
             assertThatThrownBy(() -> nodes.call(

@@ -39,9 +39,6 @@ public final class AdminClient implements AutoCloseable {
             @Nullable Path caFile,
             String userName,
             @Nullable String password) {
-        public static Options withoutCredentials(String host, int port) {
-            return new Options(host, port, null, "", null);
-        }
 
         @Override
         public String toString() {

@@ -41,9 +41,7 @@ public record NodeReport(
      * @param p99Micros of those that were not refused
      */
     public record Traffic(
-            long requestsPerSecond, long failuresPerSecond, long p99Micros, List<HotPartition> hotPartitions) {
-        public static final Traffic NONE = new Traffic(0, 0, 0, List.of());
-    }
+            long requestsPerSecond, long failuresPerSecond, long p99Micros, List<HotPartition> hotPartitions) {}
 
     /** The ranges for which the node does not count toward a quorum, as by {@link java.util.BitSet#toByteArray}. */
     public record UnavailableRanges(int keyspaceId, byte[] unreadable, byte[] unwritable) {}

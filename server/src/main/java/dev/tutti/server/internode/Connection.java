@@ -44,10 +44,6 @@ final class Connection extends SocketHandler {
         return !isEnding;
     }
 
-    long getBacklogBytes() {
-        return getUnsentBytes();
-    }
-
     /** Sends complete frames and clears them. */
     void sendMessages(ByteWriter frames) {
         awaitsInput = true;
@@ -86,7 +82,7 @@ final class Connection extends SocketHandler {
 
     void handleTick() {
         idleTickCount++;
-        if ((awaitsInput || isEnding) && ++unresponsiveTickCount > transport.getFailureTickCount()) {
+        if ((awaitsInput || isEnding) && ++unresponsiveTickCount > LoopTransport.TICKS_PER_FAILURE_TIMEOUT) {
             Sockets.abort(channel);
         } else if (isEnding) {
             if (isEndReceived && getUnsentBytes() == 0) {
@@ -112,6 +108,6 @@ final class Connection extends SocketHandler {
 
     @Override
     protected void handleClose() {
-        link.removeConnection(this, isEnding && unresponsiveTickCount <= transport.getFailureTickCount());
+        link.removeConnection(this, isEnding && unresponsiveTickCount <= LoopTransport.TICKS_PER_FAILURE_TIMEOUT);
     }
 }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's links and message handlers. Confined to that loop. */
 final class LoopTransport implements Transport {
-    private static final int TICKS_PER_FAILURE_TIMEOUT = 10;
+    static final int TICKS_PER_FAILURE_TIMEOUT = 10;
 
     /** A larger message is a batch by itself, and would use up the other shards' output limit. */
     private static final int MAX_SHARED_MESSAGE_BYTES = 16 << 10;
@@ -179,10 +179,6 @@ final class LoopTransport implements Transport {
 
     NettyEventLoop getLoop() {
         return loop;
-    }
-
-    int getFailureTickCount() {
-        return TICKS_PER_FAILURE_TIMEOUT;
     }
 
     long getIdleTickCount() {

@@ -75,7 +75,7 @@ final class RemoteLink implements TransportLink {
             return false;
         }
         if (!hasRoom(
-                output.getByteCount() + (connection == null ? 0 : connection.getBacklogBytes()), payload.length())) {
+                output.getByteCount() + (connection == null ? 0 : connection.getUnsentBytes()), payload.length())) {
             return false;
         }
         output.addMessage(type, payload);
@@ -104,7 +104,7 @@ final class RemoteLink implements TransportLink {
             }
             return false;
         }
-        if (!hasRoom(output.getByteCount() + connection.getBacklogBytes(), payload.length())) {
+        if (!hasRoom(output.getByteCount() + connection.getUnsentBytes(), payload.length())) {
             return false;
         }
         output.addAddressedMessage(type, sourceShard, targetShard, payload);

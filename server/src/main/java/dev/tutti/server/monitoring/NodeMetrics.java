@@ -25,11 +25,11 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
@@ -51,7 +51,12 @@ final class NodeMetrics {
             NodeSample node, ClusterService cluster, RequestTally requests, NodeThreads threads) {
         var collector = new NodeMetrics(node);
         collector.addLatencies(requests);
-        collector.addErrors(requests);
+        collector.addCounters(
+                "request_errors",
+                "Statements answered with an error",
+                List.of(ErrorCode.values()),
+                error -> createLabel("error", error),
+                requests::getErrorCount);
         collector.addCounter(
                 "backdated_writes",
                 "Write requests with a timestamp older than the grace period",
@@ -103,18 +108,6 @@ final class NodeMetrics {
                 .build();
     }
 
-    private void addErrors(RequestTally requests) {
-        CounterSnapshot.Builder counter =
-                CounterSnapshot.builder().name(PREFIX + "request_errors").help("Statements answered with an error");
-        for (ErrorCode error : ErrorCode.values()) {
-            counter.dataPoint(CounterDataPointSnapshot.builder()
-                    .labels(createLabel("error", error))
-                    .value((double) requests.getErrorCount(error))
-                    .build());
-        }
-        metrics.metricSnapshot(counter.build());
-    }
-
     private void addLoopOverruns(Map<String, Tally> tallies) {
         addOverrunCounter("loop_overruns", "Tasks that held an event loop for over 1 ms", tallies, Tally::count);
         addOverrunCounter("loop_overrun_seconds", "Their duration", tallies, tally -> tally.totalNanos() / 1e9);
@@ -122,14 +115,13 @@ final class NodeMetrics {
     }
 
     private void addOverrunCounter(
-            String name, String help, Map<String, Tally> tallies, ToDoubleFunction<Tally> value) {
-        CounterSnapshot.Builder counter =
-                CounterSnapshot.builder().name(PREFIX + name).help(help);
-        tallies.forEach((task, tally) -> counter.dataPoint(CounterDataPointSnapshot.builder()
-                .labels(Labels.of("task", task))
-                .value(value.applyAsDouble(tally))
-                .build()));
-        metrics.metricSnapshot(counter.build());
+            String name, String help, Map<String, Tally> tallies, Function<Tally, Number> value) {
+        addCounters(
+                name,
+                help,
+                tallies.entrySet(),
+                entry -> Labels.of("task", entry.getKey()),
+                entry -> value.apply(entry.getValue()));
     }
 
     private void addTableMetrics(RequestTally requests) {
@@ -189,16 +181,17 @@ final class NodeMetrics {
     }
 
     private void addProcessMetrics() {
+        NodeMonitor.ServerFacts server = node.server();
         Runtime runtime = Runtime.getRuntime();
         Duration cpuTime = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-        addGauge("serving", "1 if the node accepts clients", node.state() == ProcessState.SERVING ? 1 : 0);
+        addGauge("serving", "1 if the node accepts clients", server.state() == ProcessState.SERVING ? 1 : 0);
         addGauge("uptime_seconds", "Time since the node joined its cluster", node.uptimeSeconds());
-        addGauge("client_connections", "Open CQL connections", node.clientConnectionCount());
+        addGauge("client_connections", "Open CQL connections", server.clientConnectionCount());
         addGauge("heap_used_bytes", "Heap in use, garbage included", runtime.totalMemory() - runtime.freeMemory());
         addGauge("heap_max_bytes", "The heap's limit", runtime.maxMemory());
-        addGauge("disk_usable_bytes", "Free space on the data directory's disk", node.usableDiskBytes());
+        addGauge("disk_usable_bytes", "Free space on the data directory's disk", server.usableDiskBytes());
         addCounter("cpu_seconds", "CPU time of the process", cpuTime.toMillis() / 1e3);
-        node.certificateExpiry()
+        server.certificateExpiry()
                 .ifPresent(expiry -> addGauge(
                         "certificate_expiry_timestamp_seconds", "When node.pem expires", expiry.getEpochSecond()));
     }
@@ -228,17 +221,12 @@ final class NodeMetrics {
         addGauge("hints", "Partitions with undelivered hints", sumRequests(RequestStatistics::storedHintCount));
         addCounter("hints_delivered", "Hints delivered", sumRequests(RequestStatistics::deliveredHintCount));
         addCounter("hints_dropped", "Hints left to anti-entropy", sumRequests(RequestStatistics::droppedHintCount));
-        var missedWrites = CounterSnapshot.builder()
-                .name(PREFIX + "missed_writes")
-                .help("Acknowledged writes that a replica missed");
-        for (HintCause cause : HintCause.values()) {
-            missedWrites.dataPoint(CounterDataPointSnapshot.builder()
-                    .labels(Labels.of("cause", cause.name().toLowerCase(Locale.ROOT)))
-                    .value((double)
-                            sumRequests(requests -> requests.missedWriteCounts().getOrDefault(cause, 0L)))
-                    .build());
-        }
-        metrics.metricSnapshot(missedWrites.build());
+        addCounters(
+                "missed_writes",
+                "Acknowledged writes that a replica missed",
+                List.of(HintCause.values()),
+                cause -> createLabel("cause", cause),
+                cause -> sumRequests(requests -> requests.missedWriteCounts().getOrDefault(cause, 0L)));
     }
 
     private void addConvergenceMetrics() {
@@ -298,13 +286,25 @@ final class NodeMetrics {
     }
 
     private void addCounter(String name, String help, Number value) {
-        metrics.metricSnapshot(CounterSnapshot.builder()
-                .name(PREFIX + name)
-                .help(help)
-                .dataPoint(CounterDataPointSnapshot.builder()
-                        .value(value.doubleValue())
-                        .build())
-                .build());
+        addCounters(name, help, List.of(value), _ -> Labels.EMPTY, Function.identity());
+    }
+
+    /** Adds one data point for each of sources. */
+    private <T> void addCounters(
+            String name,
+            String help,
+            Collection<T> sources,
+            Function<T, Labels> getLabels,
+            Function<T, Number> getValue) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        for (T source : sources) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .labels(getLabels.apply(source))
+                    .value(getValue.apply(source).doubleValue())
+                    .build());
+        }
+        metrics.metricSnapshot(counter.build());
     }
 
     private static Labels createLabel(String name, Enum<?> value) {

@@ -18,24 +18,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Answers the questions of operators about this node and its cluster. Thread-safe; it works on the control loop. */
 public final class NodeMonitor {
-    /** The facts that only the server around the data node knows. Thread-safe and non-blocking. */
-    public interface ServerFacts {
-        ProcessState getState();
-
-        long getUsableDiskBytes();
-
-        int getClientConnectionCount();
-
-        Optional<Instant> getCertificateExpiry();
-
-        Optional<String> findPeerIncompatibility();
-
-        NodeThreads getThreads();
-    }
+    /** What only the server around the data node knows, at one time. */
+    public record ServerFacts(
+            ProcessState state,
+            long usableDiskBytes,
+            int clientConnectionCount,
+            Optional<Instant> certificateExpiry,
+            Optional<String> peerIncompatibility) {}
 
     private static final int SAMPLED_PEER_COUNT = 3;
 
@@ -44,17 +38,20 @@ public final class NodeMonitor {
     private final ReportCollector collector;
     private final StatusCollector statusCollector;
     private final RequestMonitor requests;
-    private final ServerFacts server;
+    private final NodeThreads threads;
+    private final Supplier<ServerFacts> serverFacts;
     private final MetricsHistory history = new MetricsHistory();
     private final long startNanos = System.nanoTime();
 
-    public NodeMonitor(EventLoop controlLoop, DataNode node, RequestMonitor requests, ServerFacts server) {
-        loop = controlLoop;
+    /** @param serverFacts is called on the control loop, and must not block */
+    public NodeMonitor(NodeThreads threads, DataNode node, RequestMonitor requests, Supplier<ServerFacts> serverFacts) {
+        this.threads = threads;
+        loop = threads.getControlLoop();
         this.node = node;
         collector = new ReportCollector(node.getControlRpc());
         statusCollector = new StatusCollector(loop, node.getControlRpc(), node.getCluster(), List.of());
         this.requests = requests;
-        this.server = server;
+        this.serverFacts = serverFacts;
     }
 
     /** Starts to measure requests, to log changes, and to answer the other nodes. */
@@ -74,8 +71,7 @@ public final class NodeMonitor {
     public CompletableFuture<MetricSnapshots> getMetrics() {
         return takeSnapshot()
                 .thenApplyAsync(
-                        snapshot -> NodeMetrics.collect(
-                                snapshot, node.getCluster(), requests.getTotal(), server.getThreads()),
+                        snapshot -> NodeMetrics.collect(snapshot, node.getCluster(), requests.getTotal(), threads),
                         loop);
     }
 
@@ -129,15 +125,11 @@ public final class NodeMonitor {
                 .thenCombineAsync(
                         node.getCluster().getStatus(),
                         (shards, cluster) -> new NodeSample(
-                                server.getState(),
+                                serverFacts.get(),
                                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
                                 requests.describeTraffic(node.getCluster().getMetadata()),
                                 shards,
-                                cluster,
-                                server.getUsableDiskBytes(),
-                                server.getClientConnectionCount(),
-                                server.getCertificateExpiry(),
-                                server.findPeerIncompatibility()),
+                                cluster),
                         loop);
     }
 }

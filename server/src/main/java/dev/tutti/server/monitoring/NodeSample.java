@@ -4,29 +4,22 @@ import dev.tutti.cluster.MembershipStatus;
 import dev.tutti.replication.ShardStatus;
 import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.server.api.NodeReport;
-import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Everything that a node knows about itself at one time, from which reports and metrics are derived. */
 record NodeSample(
-        ProcessState state,
+        NodeMonitor.ServerFacts server,
         long uptimeSeconds,
         NodeReport.Traffic traffic,
         List<ShardStatus> shards,
-        MembershipStatus cluster,
-        long usableDiskBytes,
-
-        int clientConnectionCount,
-        Optional<Instant> certificateExpiry,
-        Optional<String> peerIncompatibility) {
+        MembershipStatus cluster) {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final long MAX_SILENT_CLOCK_LAG_MICROS = TimeUnit.SECONDS.toMicros(30);
     private static final long STALL_SECONDS = 20;
@@ -55,7 +48,7 @@ record NodeSample(
 
     NodeReport createReport() {
         return new NodeReport(
-                state,
+                server.state(),
                 cluster.isClockTrusted() && cluster.isClusterClockSet(),
                 isDiskFull(),
                 uptimeSeconds,
@@ -69,7 +62,7 @@ record NodeSample(
                 sumShards(shard -> shard.storage().tombstoneCount()),
                 sumShards(shard -> shard.storage().fileBytes() + shard.storage().memtableBytes()),
                 sumShards(shard -> shard.storage().compactionDebtBytes()),
-                usableDiskBytes,
+                server.usableDiskBytes(),
                 cluster.clockOffsetMicros(),
                 getUnreadyRangeCount(),
                 shards.stream()
@@ -113,7 +106,8 @@ record NodeSample(
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
         }
-        peerIncompatibility.ifPresent(reason -> warnings.add("cannot connect to a peer that is running: " + reason));
+        server.peerIncompatibility()
+                .ifPresent(reason -> warnings.add("cannot connect to a peer that is running: " + reason));
         if (!cluster.isClockMeasured()) {
             warnings.add("has reached no peer since its start, so requests are refused; start the other nodes");
         } else if (!cluster.isClockTrusted()) {
@@ -133,7 +127,7 @@ record NodeSample(
         if (sumShards(shard -> shard.convergence().counters().auditRepairedRowCount()) > 0) {
             warnings.add("the audit repaired rows that were lost after being confirmed; check the disks");
         }
-        certificateExpiry
+        server.certificateExpiry()
                 .filter(expiry -> expiry.isBefore(Instant.now().plus(CERTIFICATE_WARNING_PERIOD)))
                 .ifPresent(_ -> warnings.add("the TLS certificate expires within " + CERTIFICATE_WARNING_PERIOD.toDays()
                         + " days; renew it with `tutti init`"));

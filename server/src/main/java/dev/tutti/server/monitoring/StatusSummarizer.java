@@ -32,16 +32,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Condenses the members' reports, so that the status of 1,000 nodes reads like that of three. */
-public final class StatusSummarizer {
+final class StatusSummarizer {
     private static final int MAX_ADDRESSES_PER_WARNING = 3;
     private static final double MIN_HOT_SHARE_OF_NODE = 0.02;
 
     private StatusSummarizer() {}
-
-    public static ClusterStatus summarize(
-            String reportingAddress, ClusterMetadata metadata, List<MemberStatus> members) {
-        return summarize(reportingAddress, metadata, members, List.of());
-    }
 
     /** @param localWarnings of the reporting node; they come first */
     static ClusterStatus summarize(

@@ -32,7 +32,7 @@ public abstract class SocketHandler extends ChannelInboundHandlerAdapter {
     protected abstract void handleClose();
 
     /** Returns the bytes that the kernel has not accepted yet. */
-    protected final long getUnsentBytes() {
+    public final long getUnsentBytes() {
         var outboundBuffer = channel.unsafe().outboundBuffer();
         return outboundBuffer == null ? 0 : outboundBuffer.totalPendingWriteBytes() - outboundBuffer.currentProgress();
     }

@@ -24,7 +24,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusSummarizerTest {
-    private static final NodeReport IDLE = createReport(Traffic.NONE);
+    private static final Traffic NO_TRAFFIC = new Traffic(0, 0, 0, List.of());
+    private static final NodeReport IDLE = createReport(NO_TRAFFIC);
 
     private final ClusterMetadata cluster = createCluster(6, 3);
 
@@ -71,7 +72,7 @@ class StatusSummarizerTest {
         ranges.set(0, TestReports.RANGE_COUNT / 4);
         var unavailable = new NodeReport.UnavailableRanges(
                 cluster.getKeyspaces().getFirst().id(), ranges.toByteArray(), new byte[0]);
-        NodeReport restarted = createReport(ProcessState.SERVING, Traffic.NONE, List.of(unavailable), List.of());
+        NodeReport restarted = createReport(ProcessState.SERVING, NO_TRAFFIC, List.of(unavailable), List.of());
 
         ClusterStatus status = summarize(cluster, node -> node.id() % 3 == 0 ? null : restarted);
 
@@ -80,7 +81,7 @@ class StatusSummarizerTest {
 
     @Test
     void reportsAnOutageIfNoNodeTakesRequestsOrRequestsFail() {
-        NodeReport drained = createReport(ProcessState.DRAINED, Traffic.NONE, List.of(), List.of());
+        NodeReport drained = createReport(ProcessState.DRAINED, NO_TRAFFIC, List.of(), List.of());
         NodeReport overloaded = createReport(new Traffic(85, 15, 1_000, List.of()));
 
         assertThat(summarize(cluster, _ -> drained).verdict().headline())

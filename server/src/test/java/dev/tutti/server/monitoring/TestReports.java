@@ -93,6 +93,6 @@ public final class TestReports {
                             report);
                 })
                 .toList();
-        return StatusSummarizer.summarize(members.getFirst().address(), metadata, members);
+        return StatusSummarizer.summarize(members.getFirst().address(), metadata, members, List.of());
     }
 }
