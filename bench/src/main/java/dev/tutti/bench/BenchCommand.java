@@ -1,5 +1,6 @@
 package dev.tutti.bench;
 
+import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.bench.command.BootstrapCommand;
 import dev.tutti.bench.command.BreadthCommand;
 import dev.tutti.bench.command.CheckCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
 public final class BenchCommand extends SteadyCommand {
     /** Runs the command without the rest of Tutti on the class path. */
     public static void main(String[] arguments) {
-        System.exit(new CommandLine(new BenchCommand()).execute(arguments));
+        System.exit(BenchCommandLines.registerConverters(new CommandLine(new BenchCommand()))
+                .execute(arguments));
     }
 }

@@ -3,8 +3,8 @@ package dev.tutti.bench;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.client.ConnectionSettings;
 import dev.tutti.bench.client.SessionPool;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.BenchRun;
 import dev.tutti.bench.scenario.ClusterControl;
 import dev.tutti.bench.scenario.Dataset;
@@ -27,14 +27,14 @@ public record Benchmark(
      *
      * @throws IllegalStateException if a bulk step or a call of the cluster control fails
      */
-    public Report run(Scenario scenario, Progress progress) throws InterruptedException {
-        var run = new BenchRun(cluster, windowDuration, connection.requestTimeout(), progress);
+    public Report run(Scenario scenario, TextReporter reporter) throws InterruptedException {
+        var run = new BenchRun(cluster, windowDuration, connection.requestTimeout(), reporter);
         try (SessionPool pool = SessionPool.connect(connection, workload.ringSlice())) {
             return execute(
                     run,
                     scenario,
                     workload,
-                    createWorkload(pool, run.getViolations(), progress),
+                    createWorkload(pool, run.getViolations(), reporter),
                     (table, gracePeriod) -> {
                         List<RowStore> tableStores = CqlRowStore.createStores(pool, List.of(table), workload);
                         pool.changeSchema("ALTER TABLE %s WITH gc_grace_seconds = %d"
@@ -44,13 +44,13 @@ public record Benchmark(
         }
     }
 
-    private Workload createWorkload(SessionPool pool, Violations violations, Progress progress) {
+    private Workload createWorkload(SessionPool pool, Violations violations, TextReporter reporter) {
         if (workload.family() == WorkloadSettings.Family.ZOLT) {
             return new ZoltWorkload(
                     CqlRowStore.createStores(pool, ZoltWorkload.TABLES, workload), workload, violations);
         }
         var varied = new VariedWorkload(pool, workload, violations);
-        progress.onDescription(varied.describe());
+        reporter.printDescription(varied.describe());
         return varied;
     }
 

@@ -2,6 +2,7 @@ package dev.tutti.bench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.bench.command.BenchCommandLines;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +24,7 @@ class BenchCommandTest {
     void namesInvalidOption(String arguments, String expectedMessage) {
         var errors = new StringWriter();
 
-        int exitCode = new CommandLine(new BenchCommand())
+        int exitCode = BenchCommandLines.registerConverters(new CommandLine(new BenchCommand()))
                 .setErr(new PrintWriter(errors))
                 .execute(arguments.split(" "));
 

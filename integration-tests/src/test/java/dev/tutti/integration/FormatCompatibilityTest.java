@@ -201,7 +201,7 @@ class FormatCompatibilityTest {
     private static CqlSession connectToNode(Configuration configuration) {
         InetSocketAddress address = Sockets.createAddress(
                 configuration.node().listenAddress(), configuration.cql().clientPort());
-        return Sessions.connect(address, Login.NONE);
+        return Sessions.connect(address, List.of(), Login.NONE);
     }
 
     private Path extractFixture(String fixture, String entryName) throws IOException {

@@ -102,7 +102,7 @@ class SecurityTest {
         try (CqlSession administrator = cluster.connect(1)) {
             administrator.execute(create + "'old'");
             var login = new Login(credentials.getCaFile(), "app", "old");
-            try (CqlSession session = Sessions.connect(cluster.getNode(2).getClientAddress(), login)) {
+            try (CqlSession session = Sessions.connect(cluster.getNode(2).getClientAddress(), List.of(), login)) {
                 session.execute(select);
 
                 administrator.execute("ALTER ROLE app WITH LOGIN = false");

@@ -135,7 +135,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Connects as the administrator, at QUORUM by default. The node is only the contact point. */
     CqlSession connect(int number) {
-        return Sessions.connect(getNode(number).getClientAddress(), local.getLogin());
+        return Sessions.connect(getNode(number).getClientAddress(), List.of(), local.getLogin());
     }
 
     /** Connects to node 1 with the driver's default settings, LOCAL_ONE among them, but for the request timeout. */

@@ -23,8 +23,6 @@ public final class Versions {
     }
 
     public static long readClockMicros() {
-        Instant now = Instant.now();
-        return now.getEpochSecond() * 1_000_000
-                + now.getNano() / ChronoUnit.MICROS.getDuration().toNanos();
+        return ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
     }
 }

@@ -55,11 +55,7 @@ final class BenchConnectionOptions {
     @Option(names = "--no-token-aware", description = "Send requests round-robin instead of to a replica.")
     boolean roundRobin;
 
-    @Option(
-            names = "--request-timeout",
-            converter = DurationConverter.class,
-            defaultValue = "12s",
-            description = "Driver timeout.")
+    @Option(names = "--request-timeout", defaultValue = "12s", description = "Driver timeout.")
     Duration requestTimeout = Duration.ZERO;
 
     ConnectionSettings createSettings(boolean createsSchema) throws IOException {

@@ -16,11 +16,7 @@ public final class BootstrapCommand extends ScenarioCommand {
     @Mixin
     BaseRowsOption base = new BaseRowsOption();
 
-    @Option(
-            names = "--after-fill",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "Measured time after the node owns its ranges.")
+    @Option(names = "--after-fill", defaultValue = "30s", description = "Measured time after the node owns its ranges.")
     Duration afterBootstrap = Duration.ZERO;
 
     @Override

@@ -4,8 +4,8 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.breadth.BreadthSuite;
 import dev.tutti.bench.client.SessionPool;
 import dev.tutti.bench.load.Pace;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.BenchRun;
 import java.io.IOException;
 import java.time.Duration;
@@ -34,18 +34,10 @@ public final class BreadthCommand extends ReportingCommand {
     @Option(names = "--concurrency", description = "Requests in flight.")
     int concurrency = 256;
 
-    @Option(
-            names = "--warm-up",
-            converter = DurationConverter.class,
-            defaultValue = "2s",
-            description = "Unmeasured time per case and level.")
+    @Option(names = "--warm-up", defaultValue = "2s", description = "Unmeasured time per case and level.")
     Duration warmUp = Duration.ZERO;
 
-    @Option(
-            names = "--duration",
-            converter = DurationConverter.class,
-            defaultValue = "3s",
-            description = "Measured time per case and level.")
+    @Option(names = "--duration", defaultValue = "3s", description = "Measured time per case and level.")
     Duration duration = Duration.ZERO;
 
     @Option(
@@ -58,10 +50,10 @@ public final class BreadthCommand extends ReportingCommand {
     boolean skipsPreload;
 
     @Override
-    Report createReport(Progress progress) throws IOException, InterruptedException {
+    Report createReport(TextReporter reporter) throws IOException, InterruptedException {
         var suite = new BreadthSuite(
                 caseFilter, levels, new Pace.Saturation(concurrency), warmUp, duration, seed, !skipsPreload);
-        var run = new BenchRun(cluster.getEffectiveControl(), duration, connection.requestTimeout, progress);
+        var run = new BenchRun(cluster.getEffectiveControl(), duration, connection.requestTimeout, reporter);
         try (SessionPool pool = SessionPool.connect(connection.createSettings(true))) {
             suite.execute(run, pool);
         }

@@ -1,8 +1,8 @@
 package dev.tutti.bench.command;
 
 import dev.tutti.bench.history.HistoryChecker;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +22,6 @@ public final class CheckCommand extends ReportingCommand {
 
     @Option(
             names = "--clock-uncertainty",
-            converter = DurationConverter.class,
             defaultValue = "0ms",
             description = "Greatest clock difference between recorders, and to the clock that timed the outages.")
     Duration clockUncertainty = Duration.ZERO;
@@ -38,7 +37,7 @@ public final class CheckCommand extends ReportingCommand {
     List<String> outages = List.of();
 
     @Override
-    Report createReport(Progress progress) throws IOException {
+    Report createReport(TextReporter reporter) throws IOException {
         var parsedOutages = outages.stream().map(CheckCommand::parseOutage).toList();
         return new HistoryChecker(replicationFactor, clockUncertainty.toNanos() / 1000, diskWasLost, parsedOutages)
                 .checkFiles(files);

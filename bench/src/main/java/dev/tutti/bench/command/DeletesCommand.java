@@ -15,11 +15,7 @@ public final class DeletesCommand extends FaultCommand {
     @Option(names = "--deletes", description = "Rows deleted while the nodes are down.")
     long deleteCount = 10_000_000;
 
-    @Option(
-            names = "--grace-period",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "The table's gc_grace_seconds.")
+    @Option(names = "--grace-period", defaultValue = "30s", description = "The table's gc_grace_seconds.")
     Duration gracePeriod = Duration.ZERO;
 
     @Override

@@ -17,16 +17,11 @@ abstract class FaultCommand extends ScenarioCommand {
 
     @Option(
             names = "--convergence-deadline",
-            converter = DurationConverter.class,
             defaultValue = "60s",
             description = "Time from the restart within which the replicas must be identical.")
     Duration deadline = Duration.ZERO;
 
-    @Option(
-            names = "--after-convergence",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "Measured time after convergence.")
+    @Option(names = "--after-convergence", defaultValue = "30s", description = "Measured time after convergence.")
     Duration afterConvergence = Duration.ZERO;
 
     abstract Scenario createScenario(LiveLoad liveLoad, RecoveryPhase recovery);

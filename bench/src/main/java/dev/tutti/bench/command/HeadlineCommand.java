@@ -11,11 +11,7 @@ import picocli.CommandLine.Option;
 /** The options of {@link HeadlineScenario}. */
 @Command(name = "headline", description = "A fixed rate through a rack outage and the catch-up.")
 public final class HeadlineCommand extends FaultCommand {
-    @Option(
-            names = "--outage",
-            converter = DurationConverter.class,
-            defaultValue = "60s",
-            description = "Time from the kill to the restart.")
+    @Option(names = "--outage", defaultValue = "60s", description = "Time from the kill to the restart.")
     Duration outage = Duration.ZERO;
 
     @Override

@@ -1,8 +1,8 @@
 package dev.tutti.bench.command;
 
 import dev.tutti.bench.hostile.HostileSuite;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.regex.Pattern;
@@ -21,7 +21,6 @@ public final class HostileCommand extends ReportingCommand {
 
     @Option(
             names = "--duration",
-            converter = DurationConverter.class,
             defaultValue = "60s",
             description = "Time for random combinations, after each case has run at its largest sizes.")
     Duration duration = Duration.ZERO;
@@ -35,7 +34,7 @@ public final class HostileCommand extends ReportingCommand {
     }
 
     @Override
-    Report createReport(Progress progress) throws IOException {
-        return new HostileSuite(connection.createSettings(true), caseFilter, seed, progress).execute(duration);
+    Report createReport(TextReporter reporter) throws IOException {
+        return new HostileSuite(connection.createSettings(true), caseFilter, seed, reporter).execute(duration);
     }
 }

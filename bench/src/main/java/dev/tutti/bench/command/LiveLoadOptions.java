@@ -15,11 +15,7 @@ final class LiveLoadOptions {
             description = "Offered operations per second.")
     double rate;
 
-    @Option(
-            names = "--healthy",
-            converter = DurationConverter.class,
-            defaultValue = "60s",
-            description = "Measured time before the disturbance.")
+    @Option(names = "--healthy", defaultValue = "60s", description = "Measured time before the disturbance.")
     Duration healthy = Duration.ZERO;
 
     @Option(names = "--p99-limit", paramLabel = "MILLIS", description = "Limit on read and write p99 in every window.")

@@ -20,11 +20,7 @@ public final class OverloadCommand extends ScenarioCommand {
     @Option(names = "--factor", description = "Offered rate as a multiple of the capacity.")
     double factor = 3;
 
-    @Option(
-            names = "--duration",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "Time at saturation, and again in overload.")
+    @Option(names = "--duration", defaultValue = "30s", description = "Time at saturation, and again in overload.")
     Duration duration = Duration.ZERO;
 
     @Override

@@ -7,7 +7,6 @@ import dev.tutti.bench.history.HistoryFile;
 import dev.tutti.bench.history.HistoryRecorder;
 import dev.tutti.bench.load.LoadGenerator;
 import dev.tutti.bench.load.Pace;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
 import dev.tutti.bench.report.TextReporter;
 import dev.tutti.bench.scenario.BenchRun;
@@ -51,16 +50,11 @@ public final class RecordCommand extends ReportingCommand {
     List<Event.Level> levels =
             List.of(Event.Level.QUORUM, Event.Level.QUORUM, Event.Level.QUORUM, Event.Level.ONE, Event.Level.ALL);
 
-    @Option(
-            names = "--duration",
-            converter = DurationConverter.class,
-            defaultValue = "60s",
-            description = "Time under load.")
+    @Option(names = "--duration", defaultValue = "60s", description = "Time under load.")
     Duration duration = Duration.ZERO;
 
     @Option(
             names = "--final-read-delay",
-            converter = DurationConverter.class,
             defaultValue = "60s",
             description = "Time after the load within which all nodes must be back and converged.")
     Duration finalReadDelay = Duration.ZERO;
@@ -72,8 +66,8 @@ public final class RecordCommand extends ReportingCommand {
     }
 
     @Override
-    Report createReport(Progress progress) throws IOException, InterruptedException {
-        var run = new BenchRun(new ShellClusterControl(), Duration.ofSeconds(5), connection.requestTimeout, progress);
+    Report createReport(TextReporter reporter) throws IOException, InterruptedException {
+        var run = new BenchRun(new ShellClusterControl(), Duration.ofSeconds(5), connection.requestTimeout, reporter);
         try (SessionPool pool = SessionPool.connect(connection.createSettings(generatorIndex == 0));
                 var history = new HistoryFile(file)) {
             var recorder = new HistoryRecorder(pool, history, seed, generatorIndex, levels, pattern);

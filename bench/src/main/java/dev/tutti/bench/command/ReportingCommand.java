@@ -1,7 +1,6 @@
 package dev.tutti.bench.command;
 
 import com.datastax.oss.driver.api.core.DriverException;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
 import dev.tutti.bench.report.ReportFiles;
 import dev.tutti.bench.report.TextReporter;
@@ -41,7 +40,7 @@ abstract class ReportingCommand implements Callable<Integer> {
     Path csvFile;
 
     /** @throws IllegalArgumentException if an option has an invalid value */
-    abstract Report createReport(Progress progress) throws IOException, InterruptedException;
+    abstract Report createReport(TextReporter reporter) throws IOException, InterruptedException;
 
     void printReport(TextReporter reporter, Report report) {
         reporter.printReport(report);

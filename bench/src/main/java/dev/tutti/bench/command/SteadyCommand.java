@@ -14,11 +14,7 @@ public class SteadyCommand extends ScenarioCommand {
     @Option(names = "--concurrency", description = "Requests in flight at saturation.")
     int concurrency = 512;
 
-    @Option(
-            names = "--duration",
-            converter = DurationConverter.class,
-            defaultValue = "60s",
-            description = "Measured time.")
+    @Option(names = "--duration", defaultValue = "60s", description = "Measured time.")
     Duration duration = Duration.ZERO;
 
     @Override

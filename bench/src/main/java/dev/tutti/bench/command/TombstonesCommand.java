@@ -20,11 +20,7 @@ public final class TombstonesCommand extends ScenarioCommand {
     @Option(names = "--tombstone-read-rate", description = "Such reads per second.")
     double readRate = 2;
 
-    @Option(
-            names = "--duration",
-            converter = DurationConverter.class,
-            defaultValue = "30s",
-            description = "Time with such reads.")
+    @Option(names = "--duration", defaultValue = "30s", description = "Time with such reads.")
     Duration duration = Duration.ZERO;
 
     @Override

@@ -6,18 +6,13 @@ import com.datastax.oss.driver.api.core.DefaultConsistencyLevel;
 import dev.tutti.bench.client.RingSlice;
 import dev.tutti.bench.varied.VariedSpec;
 import dev.tutti.bench.workload.WorkloadSettings;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Help.Visibility;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 
 /** The command-line form of {@link WorkloadSettings}. */
 final class WorkloadOptions {
-    @Option(
-            names = "--workload",
-            converter = FamilyConverter.class,
-            description = "zolt, or varied: a schema and a mix drawn from the seed.")
+    @Option(names = "--workload", description = "zolt, or varied: a schema and a mix drawn from the seed.")
     WorkloadSettings.Family family = WorkloadSettings.Family.ZOLT;
 
     @Option(names = "--seed", description = "Selects keys, values and the request sequence.")
@@ -71,25 +66,8 @@ final class WorkloadOptions {
     @Option(names = "--no-preload", description = "Use the rows that an earlier run with the same seed and sizes left.")
     boolean skipsPreload;
 
-    @Option(
-            names = "--read-back",
-            converter = ReadBackConverter.class,
-            description = "Rows to check at the end: all, written or none.")
+    @Option(names = "--read-back", description = "Rows to check at the end: all, written or none.")
     WorkloadSettings.ReadBack readBack = WorkloadSettings.ReadBack.ALL;
-
-    static final class FamilyConverter implements ITypeConverter<WorkloadSettings.Family> {
-        @Override
-        public WorkloadSettings.Family convert(String text) {
-            return WorkloadSettings.Family.valueOf(text.toUpperCase(Locale.ROOT));
-        }
-    }
-
-    static final class ReadBackConverter implements ITypeConverter<WorkloadSettings.ReadBack> {
-        @Override
-        public WorkloadSettings.ReadBack convert(String text) {
-            return WorkloadSettings.ReadBack.valueOf(text.toUpperCase(Locale.ROOT));
-        }
-    }
 
     WorkloadSettings createSettings() {
         boolean isVaried = family == WorkloadSettings.Family.VARIED;

@@ -4,8 +4,8 @@ import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.client.ConnectionSettings;
 import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,14 +32,14 @@ public final class HostileSuite {
     private final ConnectionSettings settings;
     private final List<HostileCase> cases;
     private final SplittableRandom random;
-    private final Progress progress;
+    private final TextReporter reporter;
     private final Violations violations = new Violations();
     private final Map<String, Double> results = new ConcurrentSkipListMap<>();
     private final List<String> unmetConditions = new ArrayList<>();
 
-    public HostileSuite(ConnectionSettings settings, Pattern caseFilter, long seed, Progress progress) {
+    public HostileSuite(ConnectionSettings settings, Pattern caseFilter, long seed, TextReporter reporter) {
         this.settings = settings;
-        this.progress = progress;
+        this.reporter = reporter;
         random = new SplittableRandom(seed);
         cases = Arrays.stream(HostileCase.values())
                 .filter(candidate -> caseFilter.matcher(candidate.getName()).find())
@@ -84,7 +84,7 @@ public final class HostileSuite {
     }
 
     private void runTogether(List<HostileCase> selected, boolean usesMaximumSizes) {
-        progress.onStep(selected.stream().map(HostileCase::getName).collect(Collectors.joining(" + "))
+        reporter.printStep(selected.stream().map(HostileCase::getName).collect(Collectors.joining(" + "))
                 + (usesMaximumSizes ? ", at the largest sizes" : ""));
         var runs = new ArrayList<CompletableFuture<Void>>();
         for (HostileCase hostileCase : selected) {

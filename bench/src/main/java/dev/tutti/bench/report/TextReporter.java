@@ -5,7 +5,7 @@ import java.io.PrintWriter;
 import java.util.Locale;
 
 /** Prints progress and reports as text. Confined to the thread that runs the benchmark. */
-public final class TextReporter implements Progress {
+public final class TextReporter {
     private static final String HEADER = "%-24s %6s %9s %23s %23s %7s %15s %7s  errors"
             .formatted(
                     "phase",
@@ -24,18 +24,17 @@ public final class TextReporter implements Progress {
         this.output = output;
     }
 
-    @Override
-    public void onStep(String name) {
+    /** Announces a step without measured load, such as {@code preload}, {@code verify} or {@code read_back}. */
+    public void printStep(String name) {
         printLine("%s ...", name.replace('_', ' '));
     }
 
-    @Override
-    public void onDescription(String description) {
+    /** Tells what a drawn workload consists of. */
+    public void printDescription(String description) {
         printLine("%s", description);
     }
 
-    @Override
-    public void onWindow(Window window) {
+    public void printProgress(Window window) {
         if (!headerPrinted) {
             printLine("%s", HEADER);
             headerPrinted = true;

@@ -7,8 +7,8 @@ import dev.tutti.bench.load.OperationSource;
 import dev.tutti.bench.load.Pace;
 import dev.tutti.bench.load.Sample;
 import dev.tutti.bench.load.Window;
-import dev.tutti.bench.report.Progress;
 import dev.tutti.bench.report.Report;
+import dev.tutti.bench.report.TextReporter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,7 +28,7 @@ public final class BenchRun {
     private final ClusterControl cluster;
     private final Duration windowDuration;
     private final Duration requestTimeout;
-    private final Progress progress;
+    private final TextReporter reporter;
     private final Violations violations = new Violations();
     private final List<Window> windows = new ArrayList<>();
     private final List<Window> phases = new ArrayList<>();
@@ -44,14 +44,14 @@ public final class BenchRun {
         void run() throws Exception;
     }
 
-    public BenchRun(ClusterControl cluster, Duration windowDuration, Duration requestTimeout, Progress progress) {
+    public BenchRun(ClusterControl cluster, Duration windowDuration, Duration requestTimeout, TextReporter reporter) {
         if (!windowDuration.isPositive()) {
             throw new IllegalArgumentException("windowDuration must be positive: " + windowDuration);
         }
         this.cluster = cluster;
         this.windowDuration = windowDuration;
         this.requestTimeout = requestTimeout;
-        this.progress = progress;
+        this.reporter = reporter;
     }
 
     public ClusterControl getCluster() {
@@ -102,7 +102,7 @@ public final class BenchRun {
 
     /** Runs {@code action} on this thread and records its duration as the result {@code <name>_seconds}. */
     public void runStep(String name, Action action) throws InterruptedException {
-        progress.onStep(name);
+        reporter.printStep(name);
         long startNanos = System.nanoTime();
         try {
             action.run();
@@ -150,7 +150,7 @@ public final class BenchRun {
             elapsedSeconds += summary.durationSeconds();
             total.add(sample);
             phaseWindows.add(summary);
-            progress.onWindow(summary);
+            reporter.printProgress(summary);
         }
         var phase = new Phase(total.summarize(name, startSeconds, Map.of()), List.copyOf(phaseWindows));
         if (!phaseWindows.isEmpty()) {

@@ -21,7 +21,9 @@ public final class DecommissionCommand extends DepartureCommand {
 
     @Override
     protected String getHost() {
-        return hosts.isEmpty() || hasOption("--host") ? super.getHost() : hosts.getFirst();
+        return hosts.isEmpty() || getCommandLine().getParseResult().hasMatchedOption("--host")
+                ? super.getHost()
+                : hosts.getFirst();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.tutti.cli.local;
 
 import dev.tutti.bench.BenchCommand;
-import dev.tutti.bench.command.ClusterControls;
+import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.CommandLines;
 import dev.tutti.cli.support.Subcommand;
@@ -49,7 +49,7 @@ final class ClusterBenchCommand extends Subcommand {
             CommandLine bench = CommandLines.configure(new CommandLine(new BenchCommand()))
                     .setOut(output)
                     .setErr(getErrorOutput());
-            ClusterControls.provideControl(bench, outage);
+            BenchCommandLines.provideControl(bench, outage);
             // Reports a usage error before the time to start the cluster is spent.
             if (CommandLine.printHelpIfRequested(bench.parseArgs(arguments))) {
                 return;

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -117,9 +118,7 @@ final class ExportFile {
                 Files.deleteIfExists(partialFile);
                 throw e;
             }
-            try (FileChannel directory = FileChannel.open(getDirectory(target))) {
-                directory.force(true);
-            }
+            new DiskFileSystem().syncDirectory(getDirectory(target));
             return rowCount;
         }
     }

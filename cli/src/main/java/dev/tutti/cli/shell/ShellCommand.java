@@ -19,10 +19,8 @@ import org.jline.terminal.TerminalBuilder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
-import picocli.CommandLine.Spec;
 
 /** The CQL shell. */
 @Command(
@@ -52,9 +50,6 @@ public final class ShellCommand extends Subcommand {
             description = "The keyspace to use.")
     @Nullable
     String keyspace;
-
-    @Spec
-    CommandSpec shellSpec = CommandSpec.create();
 
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
@@ -86,7 +81,7 @@ public final class ShellCommand extends Subcommand {
     /** Returns null if the statements come from a terminal. */
     private @Nullable Script readScript() throws IOException {
         if (statements != null && file != null) {
-            throw new ParameterException(shellSpec.commandLine(), "-e and -f exclude each other");
+            throw new ParameterException(getCommandLine(), "-e and -f exclude each other");
         } else if (statements != null) {
             return Script.parseDecoded(statements);
         } else if (file == null && ProgressBars.isTerminal()) {

@@ -76,13 +76,13 @@ public final class RestoreCommand extends TransferCommand {
         }
         try (var nodes = new NodeClients(this::createClient)) {
             ClusterStatus status = client.call(AdminEndpoint.STATUS);
-            Coordinators coordinators = Coordinators.find(status);
+            List<String> coordinators = listCoordinators(status);
             List<String> addresses = listServingNodes(status, coordinators);
             Snapshot snapshot = readSnapshot(file, TASKS_PER_STREAM * concurrency * addresses.size());
             Catalog selected = selectKeyspaces(snapshot.catalog());
             var restore = new RestoreRequest(snapshot.id(), adaptCatalog(selected));
-            RestoreProgress progress = nodes.call(
-                    coordinators.addresses().getFirst(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
+            RestoreProgress progress =
+                    nodes.call(coordinators.getFirst(), AdminEndpoint.BEGIN_RESTORE, restore, RestoreRun.CALL_TIMEOUT);
             progress.warnings().forEach(warning -> output.printf("%s.%n", warning));
             output.flush();
             Map<String, Integer> restoredRangeCounts = progress.restoredRangeCounts();
@@ -107,12 +107,12 @@ public final class RestoreCommand extends TransferCommand {
         }
     }
 
-    private static List<String> listServingNodes(ClusterStatus status, Coordinators coordinators) {
+    private static List<String> listServingNodes(ClusterStatus status, List<String> coordinators) {
         List<String> addresses = status.nodes().stream()
                 .filter(Statuses::isHealthy)
                 .map(MemberStatus::address)
                 .toList();
-        return addresses.isEmpty() ? coordinators.addresses().subList(0, 1) : addresses;
+        return addresses.isEmpty() ? coordinators.subList(0, 1) : addresses;
     }
 
     private Snapshot readSnapshot(Path file, int minTaskCount) throws IOException {

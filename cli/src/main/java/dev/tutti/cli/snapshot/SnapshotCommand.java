@@ -46,9 +46,9 @@ public final class SnapshotCommand extends TransferCommand {
         SnapshotDirectory target = getDirectory();
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
-            Coordinators coordinators = Coordinators.find(client.call(AdminEndpoint.STATUS));
+            List<String> coordinators = listCoordinators(client.call(AdminEndpoint.STATUS));
             Source source = nodes.call(
-                    coordinators.addresses().getFirst(),
+                    coordinators.getFirst(),
                     AdminEndpoint.SNAPSHOT_SOURCE,
                     new AdminEndpoint.Empty(),
                     SnapshotRun.CALL_TIMEOUT);

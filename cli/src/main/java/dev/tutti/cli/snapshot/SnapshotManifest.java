@@ -11,8 +11,8 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.Part;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Source;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.AdminJson;
+import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -148,17 +148,11 @@ record SnapshotManifest(
         root.put(CHECKSUM_PROPERTY, computeChecksum(root));
         Files.writeString(partialFile, AdminJson.format(root), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(directory);
+        new DiskFileSystem().syncDirectory(directory);
     }
 
     /** Returns whether file is what a failed {@link #writeDurably} has left. */
     static boolean isPartialFile(Path file) {
         return file.getFileName().toString().matches(PARTIAL_PREFIX + "\\d+" + Pattern.quote(PARTIAL_SUFFIX));
-    }
-
-    static void syncDirectory(Path directory) throws IOException {
-        try (var channel = FileChannel.open(directory)) {
-            channel.force(true);
-        }
     }
 }

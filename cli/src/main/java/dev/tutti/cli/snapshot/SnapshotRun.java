@@ -18,6 +18,7 @@ import dev.tutti.replication.snapshot.SnapshotProtocol.PlanRequest;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Table;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
+import dev.tutti.server.runtime.DiskFileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -54,7 +55,7 @@ final class SnapshotRun {
     /** Is for a capture that rewrites files, and is below the expiry of its links. */
     private static final Duration FILTERED_CAPTURE_TIMEOUT = Duration.ofMinutes(45);
 
-    private final Coordinators coordinators;
+    private final List<String> coordinators;
 
     private final NodeClients nodes;
     private final SnapshotDirectory directory;
@@ -70,7 +71,7 @@ final class SnapshotRun {
     private SnapshotManifest manifest;
 
     SnapshotRun(
-            Coordinators coordinators,
+            List<String> coordinators,
             NodeClients nodes,
             SnapshotDirectory directory,
             @Nullable BaseSnapshot base,
@@ -104,7 +105,7 @@ final class SnapshotRun {
 
         requireAllFiles();
         Files.move(directory.getIncompleteManifest(), directory.getManifest(), StandardCopyOption.ATOMIC_MOVE);
-        SnapshotManifest.syncDirectory(directory.root());
+        new DiskFileSystem().syncDirectory(directory.root());
         return manifest;
     }
 
@@ -180,9 +181,9 @@ final class SnapshotRun {
     /** Asks a second coordinator too, since the first may be the node that failed. */
     private <Q extends Record, R> R callAnyNode(AdminEndpoint<Q, R> endpoint, Q request) {
         try {
-            return nodes.call(coordinators.addresses().getFirst(), endpoint, request, CALL_TIMEOUT);
+            return nodes.call(coordinators.getFirst(), endpoint, request, CALL_TIMEOUT);
         } catch (AdminException e) {
-            String address = coordinators.addresses().stream()
+            String address = coordinators.stream()
                     .skip(1)
                     .filter(candidate -> !failureCountsByAddress.containsKey(candidate))
                     .findFirst()
@@ -215,7 +216,7 @@ final class SnapshotRun {
                     throw e;
                 }
                 // A part that an earlier command saved needs only verification, which any node can do.
-                address = wasSaved ? coordinators.addresses().getFirst() : address;
+                address = wasSaved ? coordinators.getFirst() : address;
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }

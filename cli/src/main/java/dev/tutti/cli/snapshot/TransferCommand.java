@@ -5,7 +5,10 @@ import dev.tutti.cli.support.CommandException;
 import dev.tutti.replication.snapshot.SnapshotDirectory;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Catalog;
 import dev.tutti.replication.snapshot.SnapshotProtocol.Keyspace;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Option;
 
@@ -40,5 +43,14 @@ abstract class TransferCommand extends AdminCommand {
                         .filter(keyspace -> names.contains(keyspace.name()))
                         .toList(),
                 catalog.roles());
+    }
+
+    /** Returns the addresses of the nodes that can plan a snapshot or run a restore: all that are up, --host first. */
+    static List<String> listCoordinators(ClusterStatus status) {
+        return status.nodes().stream()
+                .filter(node -> node.isUp() || node.address().equals(status.reportingAddress()))
+                .map(MemberStatus::address)
+                .sorted(Comparator.comparing(address -> !address.equals(status.reportingAddress())))
+                .toList();
     }
 }

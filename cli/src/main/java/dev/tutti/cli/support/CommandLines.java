@@ -1,5 +1,6 @@
 package dev.tutti.cli.support;
 
+import dev.tutti.bench.command.BenchCommandLines;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
@@ -9,7 +10,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.UnmatchedArgumentException;
 
-/** Gives every command the same help option, help layout and error output. */
+/** Gives every command the same value syntax, help option, help layout and error output. */
 public final class CommandLines {
     private static final String STACK_TRACE_VARIABLE = "TUTTI_DEBUG";
     private static final int HELP_WIDTH = 100;
@@ -18,7 +19,7 @@ public final class CommandLines {
 
     public static CommandLine configure(CommandLine commandLine) {
         configureHelp(commandLine);
-        return commandLine
+        return BenchCommandLines.registerConverters(commandLine)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(HELP_WIDTH)
                 .setExecutionStrategy(CommandLines::runCommand)

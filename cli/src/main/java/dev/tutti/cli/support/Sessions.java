@@ -26,12 +26,11 @@ public final class Sessions {
 
     private Sessions() {}
 
-    /** @throws CommandException if no connection can be established */
-    public static CqlSession connect(InetSocketAddress contactPoint, Login login) {
-        return connect(contactPoint, List.of(), login);
-    }
-
-    /** Connects through contactPoint or any of knownNodes. */
+    /**
+     * Connects through contactPoint or any of knownNodes.
+     *
+     * @throws CommandException if no connection can be established
+     */
     public static CqlSession connect(InetSocketAddress contactPoint, List<EndPoint> knownNodes, Login login) {
         if (contactPoint.isUnresolved()) {
             throw new CommandException("--host=" + contactPoint.getHostString() + " is not a known host");

@@ -2,6 +2,7 @@ package dev.tutti.cli.support;
 
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
@@ -14,8 +15,8 @@ public abstract class Subcommand implements Callable<Integer> {
     /** Writes results to {@code output}, which is standard output. */
     protected abstract void run(PrintWriter output) throws Exception;
 
-    protected final boolean hasOption(String name) {
-        return spec.commandLine().getParseResult().hasMatchedOption(name);
+    protected final CommandLine getCommandLine() {
+        return spec.commandLine();
     }
 
     protected final PrintWriter getErrorOutput() {
