@@ -54,6 +54,7 @@
 - [Scans](design/scans.md)
 - [Securing the server](design/server-security.md)
 - [Shards on few threads](design/shard-threads.md)
+- [Simplifying the front end and storage](design/simplification-front-end-and-storage.md)
 - [A paused, silent or slow replica](design/slow-replicas.md)
 - [Snapshots and restore](design/snapshots.md)
 - [An old image of a sole acceptor learns of the growth](design/sole-acceptor-growth.md)
