@@ -20,4 +20,4 @@ snapshot. A component that b18cc03 ignores would give the nodes different metada
 **Cost.** Until version 4 the suffix is visible, also refuses old timestamps after a `TRUNCATE`, and coordinators of b18cc03 accept them, as they do after their own
 restores. The command says so.
 
-**Test.** `RestoreDuringUpgradeTest`, `RestoringTableTest`.
+**Test.** `RestoringTableTest`, and `RestoreTest` for `DeletionMigrator`, which now serves only abandoned restores.

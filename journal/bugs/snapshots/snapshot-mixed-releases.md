@@ -24,4 +24,4 @@ damaged copy over a shared file that another part had verified.
 **Cost.** The command reads all parts itself, one at a time. Until a `--keyspace` snapshot is complete, its directory can hold rows of other
 keyspaces. The command of b18cc03 still cannot use upgraded nodes.
 
-**Test.** `MixedReleaseSnapshotTest`.
+**Test.** None remains: this code went with the support for protocol version 3.

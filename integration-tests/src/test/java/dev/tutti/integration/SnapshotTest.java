@@ -133,6 +133,11 @@ class SnapshotTest {
                     .assertFailure("without --roles");
             cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("is unusable", "Saved");
 
+            // The same state, with files that were damaged after their copy.
+            Files.move(snapshot.resolve("manifest.json"), snapshot.resolve("incomplete.json"));
+            flipMiddleBytes(snapshot);
+            cluster.runCommand(1, "snapshot", location, "--keyspace=test").assertSuccess("is unusable", "Saved");
+
             for (Path file : listFiles(snapshot)) {
                 assertThat(Files.readString(file, StandardCharsets.ISO_8859_1)).doesNotContain(secret);
             }

@@ -11,6 +11,7 @@ import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.RestoreState;
 import dev.tutti.cluster.metadata.Role.Grant;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
 import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.Mutation;
@@ -44,6 +45,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -137,6 +139,37 @@ class RestoreTest {
         assertThat(scenario.cluster.getTable(FIRST_RESTORED_TABLE).columnDrops())
                 .hasSize(1)
                 .isEqualTo(scenario.cluster.getTable(name).columnDrops());
+    }
+
+    @Test
+    void movesEarlierDeletesIntoTheMetadataOnceTheRestoreIsAbandoned() {
+        dropAndAddColumn(SimulatedCluster.TABLES.getFirst(), "second");
+        scenario.writeToAll(key, scenario.createDelete(0), scenario.createValue(1, 1));
+        scenario.purge();
+        var driver = new SnapshotDriver(scenario, saver);
+        Table source = driver.catalog.tables().getFirst();
+        assertThat(source.timestampFloorMicros()).isPositive();
+        RestoreTarget target = driver.beginRestore().targets().getFirst();
+        Supplier<TableMetadata> restored = () -> scenario.cluster.getTable(FIRST_RESTORED_TABLE);
+        scenario.simulation.runFor(Duration.ofSeconds(4));
+        assertThat(restored.get().columnDrops()).as("drops of an incomplete restore").isEmpty();
+
+        setComment(
+                FIRST_RESTORED_TABLE, restored.get().getRestoreState().appendDeletions(RestoreState.ABANDONED_COMMENT));
+
+        assertThat(new SnapshotDriver(scenario, saver).catalog.tables())
+                .filteredOn(table -> table.name().equals(FIRST_RESTORED_TABLE))
+                .singleElement()
+                .usingRecursiveComparison()
+                .comparingOnlyFields("columnDrops", "timestampFloorMicros")
+                .isEqualTo(source);
+        scenario.cluster.getNodes().forEach(scenario::restart);
+        scenario.simulation.runUntil(() -> restored.get().options().comment().equals(RestoreState.ABANDONED_COMMENT));
+        assertThat(restored.get().gracePolicy().timestampFloorMicros())
+                .isGreaterThanOrEqualTo(source.timestampFloorMicros());
+        assertThat(restored.get().columnDrops()).hasSize(1).isEqualTo(source.columnDrops());
+        assertThat(writeValue(target, createCell(0), source.timestampFloorMicros()))
+                .isInstanceOf(RequestFailure.Invalid.class);
     }
 
     @Test
