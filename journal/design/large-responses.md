@@ -45,6 +45,8 @@ A replica of 052ba24f reports no incarnation. Beside one, the fourth way stays o
 - That the purge horizon should be compared with the bound for omitted tombstones. During a move that bound is 0, so every response would fail. What matters is the watermark at the first read,
   since every atom that arrives later is above it.
 - That a response must also fail once it is older than the grace period, because expired cells then lose their values. That change never reverts, so the digest sees it. The rule would have failed every long scan.
+- That the sum of the omitted hashes changes only with what a statement sees, and that a bound read could end at the first quorum of its replicas.
+  A [model-run test](../reviews/responses-test.md) refuted both.
 
 ## Result
 

@@ -32,7 +32,7 @@ final class ReadVerifier {
     }
 
     /** @param end the {@link ReadResult#boundary} behind the segment, or null for the partition's last */
-    private record Segment(byte @Nullable [] end, long rowHash) {}
+    private record Segment(byte @Nullable [] end, long rowHash, long omittedHash) {}
 
     static final int MAX_PASS_COUNT = 5;
 
@@ -95,11 +95,15 @@ final class ReadVerifier {
         Segment previous = segmentIndex < segments.size() ? segments.get(segmentIndex) : null;
         byte[] end = previous == null ? result.boundary() : previous.end();
         RowDigest digest = RowDigest.compute(stopAt(read, end), result);
-        var segment = new Segment(end, digest.rowHash());
+        var segment = new Segment(end, digest.rowHash(), result.omittedHash());
         if (previous == null) {
             segments.add(segment);
         } else {
             segments.set(segmentIndex, segment);
+            if (binding != null && previous.omittedHash() != segment.omittedHash()) {
+                // That sum also changes with unselected columns, which only the atoms themselves tell apart.
+                binding.stopHashing();
+            }
         }
         boolean hasChanged = previous == null || previous.rowHash() != segment.rowHash();
         if (isRereading) {

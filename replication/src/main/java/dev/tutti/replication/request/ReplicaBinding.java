@@ -1,5 +1,6 @@
 package dev.tutti.replication.request;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.ReadCommand;
 import java.util.HashMap;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the same, from replicas that have neither lost data nor purged a tombstone that arrived since the first. See
  * journal/design/large-responses.md.
  *
- * <p>Pass it to one read at a time. After a failure other than {@link RequestFailure.ExceedsReservation}, discard it. Only
- * the coordinator of the current read accesses its state.
+ * <p>Pass it to one read at a time. After a failure other than {@link RequestFailure.ExceedsReservation}, discard it. During
+ * a read, only its coordinator accesses the state.
  */
 public final class ReplicaBinding {
     private final Map<Integer, Long> incarnationsBySlot = new HashMap<>();
@@ -50,9 +51,14 @@ public final class ReplicaBinding {
         return command.withVisibility(command.hiddenColumnIds(), repairedHlcTime, hashedHlcTime);
     }
 
-    /** Returns the only slots that may answer a read after the first. */
-    public int getReplicaMask() {
-        return replicaMask;
+    /** Makes later reads return the unrepaired dead atoms that earlier ones only hashed. Call it between two reads. */
+    public void stopHashing() {
+        hashedHlcTime = repairedHlcTime;
+    }
+
+    /** Returns the policy of a read after the first. It needs all of that read's replicas, which may exceed a quorum in a move. */
+    public QuorumPolicy createPolicy() {
+        return new QuorumPolicy(new QuorumPolicy.Group(replicaMask, Integer.bitCount(replicaMask)));
     }
 
     /** Records what a replica reports with its answer. A node that runs an earlier release reports nothing. */

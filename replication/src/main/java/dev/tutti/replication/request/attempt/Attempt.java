@@ -26,8 +26,9 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
     private int refusingSlot;
     private ReplicaStatus refusal = ReplicaStatus.UNREACHABLE;
 
-    protected Attempt(CoordinatedRequest<?> request, Route route, int succeededMask, long nowNanos) {
-        super(route.getPolicy(request.consistency), succeededMask);
+    protected Attempt(
+            CoordinatedRequest<?> request, Route route, QuorumPolicy policy, int succeededMask, long nowNanos) {
+        super(policy, succeededMask);
         this.context = request.context;
         this.request = request;
         this.route = route;

@@ -55,11 +55,6 @@ public class QuorumTracker {
         return policy.getUsefulMask(succeededMask | (awaitedMask & ~slowMask)) & getIdleMask();
     }
 
-    /** Makes the idle replicas in mask count as failed, so that none of them is asked. */
-    protected final void excludeReplicas(int mask) {
-        failedMask |= mask & getIdleMask();
-    }
-
     /** Awaits the idle replicas in mask. */
     protected final void recordRequest(int mask) {
         awaitedMask |= mask & getIdleMask();

@@ -32,9 +32,8 @@ final class FetchAttempt extends ReadAttempt {
     private boolean hasMismatch;
 
     FetchAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, long nowNanos) {
-        super(read, route, command, aliveMask, 0, nowNanos);
+        super(read, route, read.getFetchPolicy(route), command, aliveMask, 0, nowNanos);
         answers = new ReadResult[route.peers.length];
-        excludeReplicas(read.getExcludedMask(route));
     }
 
     @Override
@@ -130,7 +129,7 @@ final class FetchAttempt extends ReadAttempt {
                 awaitingBootstrapMask |= 1 << slot;
             }
         }
-        if (policy.isQuorum(holderMask | awaitingBootstrapMask)) {
+        if (route.getPolicy(read.consistency).isQuorum(holderMask | awaitingBootstrapMask)) {
             finishRead(merge, nowNanos);
         } else {
             new RepairAttempt(this, merge, missingRows, holderMask, awaitingBootstrapMask, nowNanos).start();

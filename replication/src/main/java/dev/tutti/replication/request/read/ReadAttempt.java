@@ -1,6 +1,7 @@
 package dev.tutti.replication.request.read;
 
 import dev.tutti.cluster.NodeStatus;
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
@@ -26,8 +27,15 @@ abstract class ReadAttempt extends Attempt {
     /** The replicas that lacked a recent write. Others are asked before them. */
     int laggingMask;
 
-    ReadAttempt(ReadRequest read, Route route, ReadCommand command, int aliveMask, int succeededMask, long nowNanos) {
-        super(read, route, succeededMask, nowNanos);
+    ReadAttempt(
+            ReadRequest read,
+            Route route,
+            QuorumPolicy policy,
+            ReadCommand command,
+            int aliveMask,
+            int succeededMask,
+            long nowNanos) {
+        super(read, route, policy, succeededMask, nowNanos);
         this.read = read;
         this.command = command;
         this.aliveMask = aliveMask;
@@ -127,7 +135,7 @@ abstract class ReadAttempt extends Attempt {
         for (int mask = getAwaitedMask() & route.remoteMask; mask != 0; mask &= mask - 1) {
             route.getFirstPeer(mask).recordLateOrRefusedRequest(nowNanos);
         }
-        int spareMask = getIdleMask() & aliveMask;
+        int spareMask = policy.getUsefulMask(getSucceededMask()) & getIdleMask() & aliveMask;
         if (spareMask != 0
                 && (isOverdue || (mayAnswerSooner(spareMask, nowNanos) && context.hedgePolicy.tryAcquireHedge()))) {
             read.reads.hedgedReadCount++;

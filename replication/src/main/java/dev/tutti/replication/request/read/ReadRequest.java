@@ -2,6 +2,7 @@ package dev.tutti.replication.request.read;
 
 import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
+import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
@@ -138,9 +139,9 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         return new RequestFailure.Failed(requiredCount, 0, 0, describeShortfall(cause));
     }
 
-    /** Returns the replicas whose answers the read must not use. */
-    int getExcludedMask(Route route) {
-        return binding == null || !isBound ? 0 : route.allMask & ~binding.getReplicaMask();
+    /** Returns which replicas must answer. */
+    QuorumPolicy getFetchPolicy(Route route) {
+        return binding != null && isBound ? binding.createPolicy() : route.getPolicy(consistency);
     }
 
     /** Returns the flags that each {@link ReplicaRead} of this request has. */

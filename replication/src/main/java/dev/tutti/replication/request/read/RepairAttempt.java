@@ -52,6 +52,7 @@ final class RepairAttempt extends ReadAttempt {
         super(
                 fetch.read,
                 fetch.route,
+                fetch.route.getPolicy(fetch.read.consistency),
                 merge.coveredCommand(),
                 fetch.aliveMask,
                 holderMask | awaitingBootstrapMask,

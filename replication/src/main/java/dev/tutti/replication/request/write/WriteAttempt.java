@@ -28,7 +28,7 @@ final class WriteAttempt extends Attempt {
     private long quorumNanos;
 
     WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
-        super(write, route, 0, nowNanos);
+        super(write, route, route.getPolicy(write.consistency), 0, nowNanos);
         this.write = write;
         this.mutation = mutation;
     }

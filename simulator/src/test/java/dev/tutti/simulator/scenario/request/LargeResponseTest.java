@@ -2,9 +2,11 @@ package dev.tutti.simulator.scenario.request;
 
 import static dev.tutti.replication.request.ConsistencyLevel.ALL;
 import static dev.tutti.replication.request.ConsistencyLevel.ONE;
+import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static dev.tutti.simulator.statement.FrontEnds.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.core.runtime.MessageType;
@@ -21,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +54,10 @@ class LargeResponseTest {
 
     private List<SimulatedNode> writeTargets = List.of();
     private boolean isRepairPaused;
+    private int range;
+
+    /** The node whose read requests arrive only after the coordinator has hedged them. */
+    private String slowAddress = "";
 
     @BeforeEach
     void createPartition() {
@@ -59,7 +66,7 @@ class LargeResponseTest {
                 ALL,
                 "CREATE TABLE music.large (k int, c int, v int, PRIMARY KEY (k, c)) WITH gc_grace_seconds = 5");
         execute(otherNode, ALL, createUpdate(0));
-        int range = Tokens.getRange(
+        range = Tokens.getRange(
                 PartitionKey.of(0, Values.ofInt(1)).token(),
                 scenario.cluster.getLatestMetadata().getRangeCount());
         var replicaSet = scenario.cluster.getKeyspace().replicaSets().get(range);
@@ -161,6 +168,66 @@ class LargeResponseTest {
         assertThat(count).containsExactly(ROW_COUNT);
     }
 
+    @Test
+    void needsNoFurtherReadBecauseRepairPassesEarlierDeletes() {
+        execute(otherNode, ALL, "ALTER TABLE music.large WITH gc_grace_seconds = 600");
+        isRepairPaused = true;
+        for (int row = 0; row < 20; row++) {
+            execute(otherNode, ALL, "DELETE FROM music.large WHERE k = 1 AND c = " + (100 + row));
+        }
+        int expectedReadCount = listReadIndexes(otherNode, ALL, COUNT).length + 1;
+        var readCount = new AtomicInteger();
+
+        List<Integer> count = select(otherNode, ALL, COUNT, index -> {
+            readCount.incrementAndGet();
+            if (index == expectedReadCount / 2) {
+                isRepairPaused = false;
+                scenario.converge();
+                execute(otherNode, ALL, COUNT);
+            }
+        });
+
+        assertThat(count).containsExactly(ROW_COUNT);
+        assertThat(readCount).hasValue(expectedReadCount);
+    }
+
+    /** With a replica down, reads hash the old tombstones of all columns, and each update here replaces two. */
+    @ParameterizedTest
+    @EnumSource(names = {"ONE", "QUORUM"})
+    void countsBesideUpdatesOfAnUnselectedColumnWhileAReplicaIsDown(ConsistencyLevel consistency) {
+        execute(otherNode, ALL, "ALTER TABLE music.large ADD tags set<int>");
+        replicas.getLast().getMachine().losePower();
+        for (int row = 0; row < ROW_COUNT; row++) {
+            execute(otherNode, QUORUM, "INSERT INTO music.large (k, c) VALUES (1, " + row + ")");
+        }
+        String removal = "UPDATE music.large SET tags = tags - {%s} WHERE k = 1 AND c IN (0, " + (ROW_COUNT - 1) + ")";
+        execute(otherNode, QUORUM, removal.formatted(joinRange(200)));
+        scenario.simulation.runFor(Duration.ofSeconds(15));
+
+        List<Integer> count = select(
+                otherNode, consistency, COUNT, index -> execute(otherNode, QUORUM, removal.formatted(199 - index)));
+
+        assertThat(count).containsExactly(ROW_COUNT);
+    }
+
+    /** A hedge adds the leaving replica to the first read's, although the two retained ones are a quorum without it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void countsDuringAMoveWhileAReplicaIsSlowInEveryOtherRead(int slowParity) {
+        isRepairPaused = true;
+        readTargets = replicas;
+        scenario.cluster.apply(new RingChange.Decommission(replicas.getLast().getNodeId()));
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+
+        List<Integer> count = select(replicas.getFirst(), QUORUM, COUNT, index -> {
+            slowAddress = index % 2 == slowParity ? replicas.get(1).getAddress() : "";
+        });
+
+        assertThat(count).containsExactly(ROW_COUNT);
+        assertThat(scenario.cluster.getKeyspace().replicaSets().get(range).isMoving())
+                .isTrue();
+    }
+
     /** Writes a row at each end of the partition before one read, and runs removal before the next; for every read. */
     private void requireWholeCounts(SimulatedNode coordinator, ConsistencyLevel consistency, Runnable removal) {
         for (int readIndex : listReadIndexes(coordinator, consistency, COUNT)) {
@@ -204,10 +271,11 @@ class LargeResponseTest {
     }
 
     private static String createUpdate(int value) {
-        return "UPDATE music.large SET v = %d WHERE k = 1 AND c IN (%s)"
-                .formatted(
-                        value,
-                        IntStream.range(0, ROW_COUNT).mapToObj(String::valueOf).collect(Collectors.joining(",")));
+        return "UPDATE music.large SET v = %d WHERE k = 1 AND c IN (%s)".formatted(value, joinRange(ROW_COUNT));
+    }
+
+    private static String joinRange(int count) {
+        return IntStream.range(0, count).mapToObj(String::valueOf).collect(Collectors.joining(","));
     }
 
     private void execute(SimulatedNode coordinator, ConsistencyLevel consistency, String text) {
@@ -216,6 +284,13 @@ class LargeResponseTest {
     }
 
     private boolean shouldDrop(Message message) {
+        if (message.type() == MessageType.READ_REQUEST
+                && message.target().address().equals(slowAddress)) {
+            scenario.simulation.schedule(
+                    Duration.ofMillis(400).toNanos(),
+                    () -> scenario.simulation.getNetwork().deliver(message));
+            return true;
+        }
         if (message.type() == MessageType.READ_REQUEST || message.type() == MessageType.WRITE_REQUEST) {
             List<SimulatedNode> targets = message.type() == MessageType.READ_REQUEST ? readTargets : writeTargets;
             return !targets.isEmpty()

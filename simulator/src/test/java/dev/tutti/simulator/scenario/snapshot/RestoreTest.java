@@ -152,7 +152,9 @@ class RestoreTest {
         RestoreTarget target = driver.beginRestore().targets().getFirst();
         Supplier<TableMetadata> restored = () -> scenario.cluster.getTable(FIRST_RESTORED_TABLE);
         scenario.simulation.runFor(Duration.ofSeconds(4));
-        assertThat(restored.get().columnDrops()).as("drops of an incomplete restore").isEmpty();
+        assertThat(restored.get().columnDrops())
+                .as("drops of an incomplete restore")
+                .isEmpty();
 
         setComment(
                 FIRST_RESTORED_TABLE, restored.get().getRestoreState().appendDeletions(RestoreState.ABANDONED_COMMENT));
