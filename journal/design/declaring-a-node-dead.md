@@ -50,6 +50,10 @@ test raised the factor after the replacement, and lost 107 of 107 writes; anothe
 Both nodes reported success, and told the operator to empty the only copy. The excluding epoch now records the keyspaces of which
 the disk was the last replica. A record by range would send less, but would put up to 8 KiB per keyspace into the metadata.
 
+**The end of the grace period.** The receiver judged a write's age by its closed timestamp, which is 2 s behind the coordinator's
+time. It retried the writes in between for 1.5 s per batch, while later ones became too old as well. With a grace period of 30 s,
+a handover took 33 s and saved 955 partitions. It now uses the coordinator's clock.
+
 **Not done.** The original of a copied directory is still a member, at another address. It exits when it learns that, and
 says that it keeps its writes at ONE. Its peers have seen later log positions of the same disk id, so it may begin a rebuild
 before it could hand anything over.

@@ -62,7 +62,8 @@ public final class HandoverReceiver {
             return CompletableFuture.completedFuture(Outcome.DROPPED);
         }
         long minTimestamp = partition.computeTimes().minTimestamp();
-        if (table.gracePolicy().isBackdated(minTimestamp, shard.convergence().getClosedTimestamp())
+        long hlcTime = shard.cluster().getTimeService().getClusterClock().getMicros();
+        if (table.gracePolicy().isBackdated(minTimestamp, hlcTime)
                 || minTimestamp <= shard.convergence().getTimestampFloor(table.id())) {
             return CompletableFuture.completedFuture(Outcome.BACKDATED);
         }

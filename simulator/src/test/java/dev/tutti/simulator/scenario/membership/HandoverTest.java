@@ -49,7 +49,7 @@ class HandoverTest {
         HandoverException exit = healAndAwaitExit();
 
         assertThat(exit.getResult()).isEqualTo(Result.COMPLETE);
-        assertThat(exit).hasMessageContainingAll("removed", "in 1 partitions");
+        assertThat(exit).hasMessageContainingAll("removed", "in 1 partitions", "empty the data directory");
         assertThat(scenario.readAtAll(key)).containsExactly(2, 3, 4);
     }
 
@@ -138,6 +138,29 @@ class HandoverTest {
         assertThat(exit.mayRetain(key.token())).isTrue();
         assertThat(exit.mayRetain(scenario.createKey(1).token())).isFalse();
         assertThat(scenario.readAtAll(key)).isEmpty();
+    }
+
+    /** Each retry of a write that has just become too old would let later writes become too old as well. */
+    @Test
+    void retriesNoWriteAtTheEndOfTheGracePeriod() {
+        formCluster(Layouts.createFixedLayout(4, 3, 30));
+        cutOffNode();
+        excludeNode(false);
+        for (int index = 0; index < 200; index++) {
+            scenario.write(node, ConsistencyLevel.ONE, scenario.createKey(index), scenario.createValue(0, index));
+            scenario.simulation.runFor(Duration.ofMillis(200));
+        }
+        scenario.simulation.getNetwork().heal();
+        scenario.simulation.runUntil(() -> !node.isServing());
+        // The members' connections to the former process end meanwhile, so that no response is lost with them.
+        node.getMachine().killProcess();
+        scenario.simulation.runFor(DETECTION_TIME);
+        node.start();
+        long startNanos = scenario.simulation.getNowNanos();
+
+        assertThat(awaitExit().getResult()).isEqualTo(Result.PARTIAL);
+        assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
+                .isLessThan(Duration.ofSeconds(1));
     }
 
     @Test
