@@ -90,6 +90,8 @@
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
+- [Testing the order of statements](reviews/ordering-test.md)
+- [Test of large responses and quorum counting](reviews/responses-test.md)
 - [Independent review](reviews/review.md)
 - [The simulator and what it found](reviews/simulator-findings.md)
 - [Tests that excused a fault](reviews/test-exceptions.md)

@@ -34,7 +34,8 @@ even with perfect clocks: instances of an application run `CREATE KEYSPACE IF NO
 and their requests overtake each other. A record therefore says whether the property was set or removed, and to what value. A
 statement conflicts only with a later opposite, a later different value, or a later removal of what contains it. A removal also
 conflicts with a later change of anything inside it. Types and roles follow the same rule. A swap of two field names is the one
-statement whose own repeat undoes it, so it conflicts at an equal timestamp too.
+statement whose own repeat undoes it. Refusing an equal timestamp was not enough: the Java driver's speculative executions undid 8 of
+10 swaps. The same swap is now refused within 10 s.
 
 At first a removal ignored later removals inside it, since they seemed to commute. Two seeds of the new workload refuted that: a
 `DROP` of a column was delayed past a write to that column and a `TRUNCATE`. The truncation had retired the write's timestamp, so
@@ -56,17 +57,24 @@ each time. The former detector avoided that by rounding up to 50 ms, which would
 
 **A restart or a departure** forgets maxima. Persisting them would put a disk write on the write path. The survey assumes the
 event's time plus the 2 s that a client may be ahead. The member reports the event's age, because a node that has just started may
-not know that its wall clock is wrong. The cost is 2 s more of a refusal that the member's absence had caused anyway.
+not know that its wall clock is wrong. The statement cannot wait this out, because its timestamp is fixed. So the events
+end later instead: a restarted node opens its client port after 2 s, and the commands for a departure return after 2 s. A node with
+peers took 3.5 s anyway, and a single node starts about 2 s later.
 
 **An unresponsive member** cannot be surveyed, and `cql.allow_changes_with_silent_nodes` proceeds without it. Assuming the present
-for its writes would refuse every such statement. Only one that arrives 1.9 s late is refused.
+for its writes would refuse every such statement. At first only one that arrived 1.9 s late was refused. That
+[lost QUORUM writes](../reviews/ordering-test.md), also after a longer wait for the acceptors. Each replica now keeps the highest
+timestamp per coordinator, at the cost of one map lookup per remote write. The message lacks the request's timestamp, so it takes the
+higher of the atoms' timestamp and their HLC time. A maximum per table would compare every writer's HLC time with the client's
+clock, and refuse a `TRUNCATE` right after a write whenever a node's clock is ahead.
 
-**Expiry** raises one floor for all properties. Tables in `import_mode` ignore it for writes, or any two schema statements ten
-minutes apart would end an import that backdates its default timestamps.
+**Expiry** raises one floor for all properties. At first tables in `import_mode` ignored it for writes. But records expire only when
+another is added, so an import with backdated default timestamps stayed refused after a `TRUNCATE`. A write that is older than any
+record can be now counts from its arrival, which also protects the import from a delayed `TRUNCATE`.
 
 **The error is `Invalid`.** Drivers repeat `Unavailable` and `Overloaded`, which cannot help with the same timestamp, and the Java
 driver discards the text of the first. With the substitutes gone, a Java application sees the plain `Unavailable` while a node is
-down. The shell adds the remedy.
+down. The shell adds the remedy, and the coordinator logs it.
 
 **During an upgrade** no record can be stored. A new coordinator refuses a schema statement that is 1.9 s old, which is at least as
 strict as the deleted detector. It reads an old member's idle time as a timestamp, less that member's rounding. On three real nodes
@@ -88,5 +96,7 @@ write had overtaken by 0.2 s was refused by every new coordinator, whichever nod
 - **A retry that draws a new timestamp after the application's next statement.** The nodes see `TRUNCATE`, `INSERT`, `TRUNCATE` with
   rising timestamps, exactly as from an application that means it. The Java driver and gocql draw a timestamp per attempt. It takes an attempt that
   starts after the call has ended, as in a race between the driver's thread and the application's.
+- **A `GRANT` or `ALTER` that is under 2 s late during an upgrade.** A coordinator of 052ba24f stores no timestamp, and nothing at all for
+  a statement that changes nothing. There is no later statement to compare with.
 - **Clients whose clocks differ.** A delay shorter than the difference is invisible, for the same reason as in
   [client clocks](client-clocks.md).

@@ -13,6 +13,7 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.cluster.schema.SchemaChangeOutcome;
 import dev.tutti.cluster.schema.SchemaChangeService;
 import dev.tutti.cluster.schema.SchemaChangeSettings;
@@ -126,6 +127,11 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
                     ? new SchemaChangeOutcome.Unchanged(List.of())
                     : new SchemaChangeOutcome.Rejected(rejection.getReason(), rejection.getMessage());
         });
+    }
+
+    @Override
+    public CoordinatorTimestamps createCoordinatorTimestamps() {
+        return new CoordinatorTimestamps();
     }
 
     @Override

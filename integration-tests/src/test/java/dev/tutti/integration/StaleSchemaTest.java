@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,6 +125,28 @@ class StaleSchemaTest {
             assertThat(session.execute(first.createStatement(ConsistencyLevel.ALL, "SELECT key FROM k.truncated")))
                     .extracting(row -> row.getInt(0))
                     .containsExactly(KEY_COUNT - 1);
+        }
+    }
+
+    @Test
+    void truncateSucceedsAsSoonAsARestartedNodeAcceptsClients() throws Exception {
+        try (TestCluster cluster = TestCluster.start("truncate-after-restart", 1)) {
+            cluster.runCql("CREATE KEYSPACE k WITH replication = {'class': 'SimpleStrategy', 'replication_factor': 1};"
+                            + " CREATE TABLE k.truncated (key int PRIMARY KEY, value text);"
+                            + createInsert("truncated", 1))
+                    .assertSuccess();
+            cluster.killNodes(1);
+            cluster.startNodes(1);
+            TestCluster.awaitCondition("the second start of the client port")
+                    .until(() -> cluster.readLog(1).split("Serving CQL").length == 3);
+            long timestampMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+
+            try (CqlSession session = cluster.connect(1)) {
+                session.execute(
+                        SimpleStatement.newInstance("TRUNCATE k.truncated").setQueryTimestamp(timestampMicros));
+
+                assertThat(session.execute("SELECT key FROM k.truncated")).isEmpty();
+            }
         }
     }
 

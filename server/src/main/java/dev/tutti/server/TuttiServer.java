@@ -13,6 +13,7 @@ import dev.tutti.cluster.admission.SeedClient;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.CqlSettings;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.DiskOverride;
 import dev.tutti.server.NodeStack.Services;
@@ -329,6 +330,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
 
     /** Returns when the node is to stop. */
     private void serve(Services services) throws IOException {
+        long memberStartNanos = System.nanoTime();
         var cluster = services.dataNode().getCluster();
         LOGGER.info(
                 "{} as node {} at epoch {}",
@@ -358,6 +360,13 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                 CLOCK_CHECK_TIMEOUT,
                 () -> cluster.getTimeService().isClockTrusted()
                         && cluster.getTimeService().getClusterClock().isSet());
+        if (cluster.getStartKind() == StartKind.RESTARTED
+                && !cluster.getMetadata().getTables().isEmpty()) {
+            // Until then a TRUNCATE or DROP is refused, because the timestamps of the last process's writes may be this
+            // far ahead.
+            var _ = stopSignal.sleep(
+                    CqlSettings.DEFAULTS.maxTimestampLead().minusNanos(System.nanoTime() - memberStartNanos));
+        }
         ThreadPriorities.demoteJvmWorkers(stack.getAffinity());
         // Status and metrics take milliseconds, and Linux would run them on the processor of the shard that answered.
         stack.getControlLoop().execute(() -> stack.getAffinity().restrictWorker(Linux.CURRENT_THREAD));

@@ -1,6 +1,7 @@
 package dev.tutti.cli.admin;
 
 import dev.tutti.cli.support.CommandException;
+import dev.tutti.cql.CqlSettings;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
@@ -68,6 +69,9 @@ abstract class DepartureCommand extends AdminCommand {
             status = fetchNewerStatus(
                     status, nodes.stream().map(MemberStatus::address).toList());
         }
+        // Until then a TRUNCATE or DROP is refused, because the timestamps of the nodes' last writes may be this far
+        // ahead.
+        Thread.sleep(CqlSettings.DEFAULTS.maxTimestampLead());
         addresses.forEach(address -> output.println(address + " has left the cluster."));
     }
 

@@ -103,6 +103,12 @@ public final class MetadataEditor {
                 new MetadataEditor(base, entry.epoch(), entry.wallMicros(), entry.clusterMicros(), entry.downNodeIds());
         entry.changes().forEach(editor::applyChange);
         new RingReconciler(editor.builder).reconcile(plannedRing);
+        if (!base.getNodes().isEmpty()
+                && !base.isEnabled(ClusterFeature.STATEMENT_ORDERING)
+                && ClusterFeature.STATEMENT_ORDERING.isEnabledAt(
+                        NodeInfo.findCommonProtocolVersion(editor.builder.nodes.values()))) {
+            StatementRecordEditor.addUpgradeFloor(editor.builder);
+        }
         return new ClusterMetadata(editor.builder.toSnapshot());
     }
 

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatementOrder {
     /** No table has more columns. */
     private static final int MAX_PROPERTY_COUNT = 1024;
+
+    /** The Java driver and gocql give each attempt a new timestamp, all within the request's timeout. */
+    private static final long SWAP_ATTEMPT_WINDOW_MICROS = TimeUnit.SECONDS.toMicros(10);
 
     private final List<StatementRecord> records = new ArrayList<>();
 
@@ -36,10 +40,7 @@ public final class StatementOrder {
             MetadataChange change, long timestampMicros, long maxConcurrentMicros, @Nullable Reason ignoredReason) {
         this.timestampMicros = timestampMicros;
         this.ignoredReason = ignoredReason;
-        // Repeating a swap of two names would undo it, so a renaming conflicts with its own records.
-        this.maxConcurrentMicros = change instanceof TypeChange.RenameFields && maxConcurrentMicros == timestampMicros
-                ? timestampMicros - 1
-                : maxConcurrentMicros;
+        this.maxConcurrentMicros = maxConcurrentMicros;
         addProperties(change);
         checkedRecords = new ArrayList<>(records);
         if (change instanceof SchemaChange.DropColumns drop) {
@@ -145,6 +146,12 @@ public final class StatementOrder {
      * its timestamp has been applied, and otherwise as UNSAFE.
      */
     public void requireNoLaterStatement(List<StatementRecord> knownRecords) {
+        if (isRepeatedSwap(knownRecords)) {
+            throw new ChangeFailedException(
+                    Reason.OUTCOME_UNKNOWN,
+                    "the same fields were renamed within " + TimeUnit.MICROSECONDS.toSeconds(SWAP_ATTEMPT_WINDOW_MICROS)
+                            + " s, perhaps by an earlier attempt, and this one was not applied because it would rename them again. Check the type");
+        }
         StatementRecord later = findLaterRecord(knownRecords).orElse(null);
         if (later == null) {
             return;
@@ -161,6 +168,18 @@ public final class StatementOrder {
                         "the change was not applied: " + cause
                                 + ". Repeat the statement if it is still intended. If this recurs, check the clients'"
                                 + " clocks, or see cql.statement_order_tolerance");
+    }
+
+    /** A statement that both removes and sets one name, as a swap of two fields does, is the only one that its repeat undoes. */
+    private boolean isRepeatedSwap(List<StatementRecord> knownRecords) {
+        return records.stream().map(StatementRecord::path).distinct().count()
+                        < records.stream().distinct().count()
+                && records.stream()
+                        .allMatch(record -> knownRecords.stream()
+                                .anyMatch(known ->
+                                        known.withTimestamp(timestampMicros).equals(record)
+                                                && Math.abs(known.timestampMicros() - timestampMicros)
+                                                        < SWAP_ATTEMPT_WINDOW_MICROS));
     }
 
     /**

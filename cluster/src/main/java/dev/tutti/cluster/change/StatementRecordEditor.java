@@ -6,13 +6,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Maintains the builder's {@link StatementRecord}s. */
 final class StatementRecordEditor {
     static final int MAX_RECORD_COUNT = 4096;
-    static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+    /** A statement that is older may have been overtaken. It equals the limit on a statement's delay during an upgrade. */
+    private static final long UPGRADE_TOLERANCE_MICROS = TimeUnit.MILLISECONDS.toMicros(1_900);
 
     private record Key(List<String> path, boolean isRemoval) {}
 
@@ -31,21 +34,28 @@ final class StatementRecordEditor {
                 .sorted(Comparator.comparingLong(StatementRecord::timestampMicros))
                 .toList();
         var retained = new ArrayList<StatementRecord>();
-        long floorMicros = Long.MIN_VALUE;
+        var floorsByIsRemoval = new TreeMap<Boolean, StatementRecord>();
         for (int index = 0; index < records.size(); index++) {
             StatementRecord record = records.get(index);
             if (record.isFloor()
                     || index < records.size() - MAX_RECORD_COUNT
-                    || record.timestampMicros() < builder.wallMicros - RETENTION_MICROS) {
-                floorMicros = record.timestampMicros();
+                    || record.timestampMicros() < builder.wallMicros - StatementRecord.RETENTION_MICROS) {
+                floorsByIsRemoval.put(
+                        record.isRemoval(),
+                        new StatementRecord(List.of(), record.isRemoval(), 0, record.timestampMicros()));
             } else {
                 retained.add(record);
             }
         }
-        if (floorMicros != Long.MIN_VALUE) {
-            retained.addFirst(new StatementRecord(List.of(), true, 0, floorMicros));
-        }
+        retained.addAll(0, floorsByIsRemoval.values());
         builder.statementRecords = List.copyOf(retained);
+    }
+
+    /** Stands for the statements that were applied without a record, before the epoch that completes an upgrade. */
+    static void addUpgradeFloor(MetadataBuilder builder) {
+        addRecords(
+                builder,
+                List.of(new StatementRecord(List.of(), false, 0, builder.wallMicros - UPGRADE_TOLERANCE_MICROS)));
     }
 
     /** Lowers the timestamps that were recorded while all clocks were ahead, and returns whether there was one. */

@@ -1,16 +1,20 @@
 package dev.tutti.cluster.metadata;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The highest timestamp of the statements that have set or removed one property of the schema or roles. It orders a
  * statement that arrives late.
  *
- * @param path as in {@link PendingChange}. The record with the empty path is the floor, which replaces expired records.
+ * @param path as in {@link PendingChange}. A record with the empty path is a floor: it replaces expired or missing records, and
+ *     conflicts with every older statement. Only the floor of the removals also refuses writes.
  * @param isRemoval whether the statements dropped, truncated or revoked the property, with everything below its path
  * @param valueHash of the value that was set, or 0 if the property only exists or not
  */
 public record StatementRecord(List<String> path, boolean isRemoval, long valueHash, long timestampMicros) {
+    public static final long RETENTION_MICROS = TimeUnit.MINUTES.toMicros(10);
+
     private static final int MAX_NAME_LENGTH = 64;
 
     public StatementRecord {
@@ -49,7 +53,7 @@ public record StatementRecord(List<String> path, boolean isRemoval, long valueHa
         if (path.equals(later.path)) {
             return isRemoval != later.isRemoval || valueHash != later.valueHash;
         }
-        return (later.isRemoval && PendingChange.isPrefix(later.path, path))
+        return ((later.isRemoval || later.isFloor()) && PendingChange.isPrefix(later.path, path))
                 || (isRemoval && PendingChange.isPrefix(path, later.path));
     }
 }

@@ -37,6 +37,8 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs a schema or role statement in three steps: it checks that the members that the change needs answer, has the change
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * docs/internals/schema-changes.md. Confined to the control loop, but for the methods of {@link SchemaChangeService}.
  */
 public final class SchemaChangeCoordinator implements SchemaChangeService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SchemaChangeCoordinator.class);
     private static final int MAX_LISTED_ADDRESS_COUNT = 10;
     private static final String REMEDY =
             ". Repeat the statement once they are back, or after tutti remove-node if they are lost for good";
@@ -102,6 +105,11 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                 awaited -> Futures.callOn(context.loop(), () -> intents.waitUntilEnded(awaited)));
         writeSurvey.addGate(gate);
         return gate;
+    }
+
+    @Override
+    public CoordinatorTimestamps createCoordinatorTimestamps() {
+        return writeSurvey.createCoordinatorTimestamps();
     }
 
     @Override
@@ -179,6 +187,8 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                                 ? ". cql.allow_changes_with_silent_nodes=true permits it, but a node that is only cut"
                                         + " off then acknowledges writes below QUORUM that are lost"
                                 : "");
+                // The Java driver discards the message of Unavailable.
+                LOGGER.warn("Refused a statement about {}. {}", scope.paths(), message);
                 return refuseChange(new Unavailable(memberCount, memberCount - addresses.size(), message), message);
             });
         }
@@ -244,14 +254,18 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
                 }
                 List<NodeInfo> members = epochApplications.listMembers(
                         nodeId -> needsAllMembers || broadcaster.hasAppliedEpoch(nodeId, intent.epoch()));
-                if (wasDelayedAtStart
-                        && members.size()
-                                < epochApplications.listMembers(_ -> true).size()) {
+                List<String> absentAddresses = epochApplications.listMembers(_ -> true).stream()
+                        .filter(node -> !members.contains(node))
+                        .map(NodeInfo::address)
+                        .toList();
+                // No other node has seen the writes that an absent member stored only in its own replica.
+                if (wasDelayedAtStart && !absentAddresses.isEmpty()) {
                     throw new ChangeFailedException(
                             Reason.UNSAFE,
                             "the change was not applied: it was delayed, or the client's clock is behind, and it could delete later writes of a node that does not answer. Repeat the statement");
                 }
-                return writeSurvey.requireNoLaterWrite(intent, members, maxConcurrentMicros, settings.maxLeadMicros());
+                return writeSurvey.requireNoLaterWrite(
+                        intent, members, absentAddresses, maxConcurrentMicros, settings.maxLeadMicros());
             });
         }
 

@@ -10,6 +10,9 @@ public interface SchemaChangeService {
     /** Returns a new gate for the writes of one event loop. */
     WriteGate createWriteGate(SchemaChangeSettings settings);
 
+    /** Returns a new record for the writes that the replica of one event loop receives. */
+    CoordinatorTimestamps createCoordinatorTimestamps();
+
     /**
      * Completes once every majority of each of replicaGroups has a node that holds the epoch durably, or once {@link
      * #waitUntilMembersApplyEpoch} would succeed, with the addresses of the unresponsive members. Fails with {@link

@@ -166,20 +166,16 @@ public final class WriteGate {
 
     private long[] computeFloors(TableMetadata table, ClusterMetadata latest) {
         String keyspace = getKeyspaceName(table, latest);
-        // An import may backdate its default timestamps, so there only records that have not expired count.
-        List<StatementRecord> removals = latest.getStatementRecords().stream()
-                .filter(record -> record.isRemoval()
-                        && !(record.isFloor() && table.options().isInImportMode()))
-                .toList();
+        List<StatementRecord> records = latest.getStatementRecords();
         var floors = new long[countIndexes(table)];
         Arrays.fill(floors, Long.MIN_VALUE);
         floors[TABLE_INDEX] = Math.max(
-                StatementRecord.findRemovalMicros(removals, ChangeScope.createRowsPath(keyspace, table.name())),
+                StatementRecord.findRemovalMicros(records, ChangeScope.createRowsPath(keyspace, table.name())),
                 findTruncationMicros(keyspace, table.name(), latest));
         for (ColumnMetadata column : table.columns()) {
             if (table.findDrop(column.name()).isPresent()) {
                 floors[column.id()] = StatementRecord.findRemovalMicros(
-                        removals, ChangeScope.createColumnPath(keyspace, table.name(), column.name()));
+                        records, ChangeScope.createColumnPath(keyspace, table.name(), column.name()));
             }
         }
         return floors;

@@ -13,6 +13,7 @@ import dev.tutti.core.runtime.RpcMethod;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -23,17 +24,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the members for the highest timestamp of the writes that a TRUNCATE or DROP would delete, and answers that question
- * from this node's {@link WriteGate}s. Confined to the control loop, but for {@link #addGate}.
+ * from this node's {@link WriteGate}s. Confined to the control loop, but for {@link #addGate} and {@link #createCoordinatorTimestamps}.
  */
 final class WriteSurvey {
     /** By how much a member of protocol version 4 rounds the arrival of its last write up. */
     private static final double IDLE_TIME_RESOLUTION_INTERVALS = 0.05;
 
-    record Query(UUID clusterId, ChangeIntent intent) implements MemberContext.Request {}
+    /** @param absentAddresses of the members that are not asked; null from protocol version 4 */
+    record Query(
+            UUID clusterId, ChangeIntent intent, @Nullable List<String> absentAddresses)
+            implements MemberContext.Request {}
 
     /**
      * @param idleNanos the age of the last write, which is all that protocol version 4 sends and reads
-     * @param maxTimestampMicros of the writes that the intent would invalidate and did not delay, or {@link Long#MIN_VALUE}
+     * @param maxTimestampMicros of the writes that the intent would invalidate and did not delay, and of all writes that the absent members have sent, or {@link Long#MIN_VALUE}
      * @param gapAgeNanos the timestamps of the writes that are older than this are unknown; null if all are known. It is no wall time, since a node that has just started may not know that its clock is wrong.
      */
     record Report(
@@ -50,6 +54,7 @@ final class WriteSurvey {
     private final MemberContext context;
     private final StatementClock clock;
     private final List<WriteGate> gates = new CopyOnWriteArrayList<>();
+    private final List<CoordinatorTimestamps> replicaTimestamps = new CopyOnWriteArrayList<>();
 
     /** As of each intent's publication, since later writes wait for its end. */
     private final Map<ChangeIntent, Long> maxTimestampsByIntent = new HashMap<>();
@@ -67,14 +72,23 @@ final class WriteSurvey {
         if (hasRunBefore) {
             recordGap();
         }
-        context.register(GET_REPORT, (_, query) -> CompletableFuture.completedFuture(createReport(query.intent())));
+        context.register(GET_REPORT, (_, query) -> CompletableFuture.completedFuture(createReport(query)));
         context.log().addListener(this::handleMetadata);
         handleMetadata(context.getMetadata());
-        context.loop().scheduleRepeatedly(context.intervalNanos(), () -> gates.forEach(WriteGate::removeObsoleteState));
+        context.loop().scheduleRepeatedly(context.intervalNanos(), () -> {
+            gates.forEach(WriteGate::removeObsoleteState);
+            replicaTimestamps.forEach(timestamps -> timestamps.removeFutureTimestamps(clock.getWallMicros()));
+        });
     }
 
     void addGate(WriteGate gate) {
         gates.add(gate);
+    }
+
+    CoordinatorTimestamps createCoordinatorTimestamps() {
+        var timestamps = new CoordinatorTimestamps();
+        replicaTimestamps.add(timestamps);
+        return timestamps;
     }
 
     private void recordGap() {
@@ -112,10 +126,16 @@ final class WriteSurvey {
         return WriteGate.listInvalidatedIndexes(intent, WriteGate.getKeyspaceName(table, context.getMetadata()), table);
     }
 
-    private Report createReport(ChangeIntent intent) {
+    private Report createReport(Query query) {
+        ChangeIntent intent = query.intent();
         Long publishedMicros = maxTimestampsByIntent.get(intent);
         // A member with a full disk has not published the intent, and refuses writes instead.
         long maxMicros = publishedMicros == null ? findMaxTimestamp(intent) : publishedMicros;
+        for (String address : Objects.requireNonNullElse(query.absentAddresses(), List.<String>of())) {
+            for (CoordinatorTimestamps timestamps : replicaTimestamps) {
+                maxMicros = Math.max(maxMicros, timestamps.getMaxMicros(address));
+            }
+        }
         long idleNanos = TimeUnit.MICROSECONDS.toNanos(clock.getWallMicros() - Math.max(0, maxMicros));
         if (gap == null || !isAffectedByGap(intent, gap)) {
             return new Report(idleNanos, maxMicros, null);
@@ -135,23 +155,28 @@ final class WriteSurvey {
 
     /**
      * Completes once all of members, which delay or refuse the writes that intent would invalidate, have confirmed that they
-     * coordinated none with a timestamp above maxMicros. Otherwise fails with {@link ChangeFailedException}.
+     * coordinated none with a timestamp above maxMicros, and received no such write from absentAddresses. Otherwise fails with {@link ChangeFailedException}.
      */
     CompletableFuture<?> requireNoLaterWrite(
-            ChangeIntent intent, List<NodeInfo> members, long maxMicros, long maxLeadMicros) {
+            ChangeIntent intent,
+            List<NodeInfo> members,
+            List<String> absentAddresses,
+            long maxMicros,
+            long maxLeadMicros) {
         long startMicros = clock.getWallMicros();
+        var query = new Query(context.getClusterId(), intent, absentAddresses);
         return Futures.collect(members.stream()
-                .map(member -> queryMember(member, intent)
+                .map(member -> queryMember(member, query)
                         .thenAccept(report -> checkReport(report, startMicros, maxMicros, maxLeadMicros)))
                 .toList());
     }
 
-    private CompletableFuture<Report> queryMember(NodeInfo member, ChangeIntent intent) {
+    private CompletableFuture<Report> queryMember(NodeInfo member, Query query) {
         return context.rpc()
                 .call(
                         context.getControlEndpoint(context.getMetadata(), member.id()),
                         GET_REPORT,
-                        new Query(context.getClusterId(), intent),
+                        query,
                         context.toNanos(IntentCoordinator.MEMBER_TIMEOUT_INTERVALS))
                 .exceptionallyCompose(_ -> CompletableFuture.failedFuture(IntentCoordinator.createRefusal(
                         "the request to " + member.address() + " failed or timed out")));

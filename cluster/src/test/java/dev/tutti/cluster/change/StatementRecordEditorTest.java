@@ -28,7 +28,7 @@ class StatementRecordEditorTest {
 
     @Test
     void neverLowersRecordOrFloor() {
-        long nowMicros = StatementRecordEditor.RETENTION_MICROS + 100;
+        long nowMicros = StatementRecord.RETENTION_MICROS + 100;
         ClusterMetadata metadata = base;
         for (long timestampMicros : new long[] {50, 20, 300, 200}) {
             var change = new RecordStatement(List.of(createRecord("reader", timestampMicros)));

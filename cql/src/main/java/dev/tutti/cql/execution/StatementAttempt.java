@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.cluster.metadata.StatementRecord;
 import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.core.bytes.ByteWriter;
@@ -157,12 +158,27 @@ public final class StatementAttempt {
         if (getSession().getRoleName() != null && shard.getCluster().isInMinority()) {
             throw Failures.toReadError(this, new RequestFailure.Unavailable(1, 0, Session.UNCONFIRMED_ROLE_MESSAGE));
         }
-        switch (access.permission() == Permission.WRITE ? context.admitWrite(access) : WriteGate.Admitted.INSTANCE) {
+        switch (access.permission() == Permission.WRITE
+                ? context.admitWrite(access, getOrderingTimestamp())
+                : WriteGate.Admitted.INSTANCE) {
             case WriteGate.Admitted _ -> requireNonNull(fence).add(access);
             case WriteGate.Refused(String message) -> throw CqlException.invalid(message);
             case WriteGate.Delayed delay -> retry(new RetryReason.IntentConflict(delay.intentsEnd()));
         }
         return !isEnded;
+    }
+
+    /**
+     * A write whose default timestamp is older than any statement record has passed the limit on the lag only by import_mode or
+     * a raised setting. That timestamp is backdated, and says nothing about when the write was sent, so its arrival orders it.
+     */
+    private long getOrderingTimestamp() {
+        long timestampMicros = getOptions().timestampMicros();
+        return timestampMicros == QueryOptions.NO_TIMESTAMP
+                        || timestampMicros
+                                < getTime().toWallMicros(context.getArrivalNanos()) - StatementRecord.RETENTION_MICROS
+                ? QueryOptions.NO_TIMESTAMP
+                : timestampMicros;
     }
 
     /**

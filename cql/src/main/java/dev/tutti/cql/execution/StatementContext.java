@@ -135,14 +135,14 @@ public final class StatementContext {
         session.getShard().recordRequest(kind, error, arrivalNanos, attemptStartNanos, description);
     }
 
-    /** Passes a write through the shard's gate. */
-    WriteGate.Verdict admitWrite(TableAccess access) {
+    /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */
+    WriteGate.Verdict admitWrite(TableAccess access, long clientTimestampMicros) {
         WriteGate.Verdict verdict = session.getShard()
                 .getWriteGate()
                 .admit(
                         access.table().getMetadata(),
                         access.writtenColumnIds(),
-                        options.timestampMicros(),
+                        clientTimestampMicros,
                         arrivalNanos,
                         lastDelay);
         if (verdict instanceof WriteGate.Delayed delay) {

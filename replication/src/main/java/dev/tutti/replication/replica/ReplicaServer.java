@@ -1,6 +1,7 @@
 package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.schema.CoordinatorTimestamps;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
@@ -47,6 +48,7 @@ public final class ReplicaServer {
     private final ShardContext shard;
     private final Replica replica;
     private final ReadBatcher readBatcher;
+    private final CoordinatorTimestamps coordinatorTimestamps;
     private final ByteWriter message = new ByteWriter();
     private int waitingCount;
 
@@ -56,6 +58,7 @@ public final class ReplicaServer {
     public ReplicaServer(ShardContext shard, Replica replica) {
         this.shard = shard;
         this.replica = replica;
+        coordinatorTimestamps = shard.cluster().getSchemaChanges().createCoordinatorTimestamps();
         readBatcher = new ReadBatcher(shard.loop(), shard.storage()::prefetch);
     }
 
@@ -76,6 +79,8 @@ public final class ReplicaServer {
             return;
         }
         Mutation.Times times = mutation.computeTimes();
+        // The HLC time stands for the request's timestamp where USING TIMESTAMP has backdated the atoms.
+        coordinatorTimestamps.recordWrite(sender.address(), Math.max(times.minTimestamp(), times.maxHlcTime()));
         if (mustAwaitEpoch(fence, mutation.key(), sender)) {
             runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
         } else {

@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.version.ClusterFeature;
+import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.scenario.Scenario;
@@ -154,15 +155,22 @@ class StatementOrderTest {
         assertThat(scenario.simulation.await(grant).error()).isEqualTo(ErrorCode.INVALID);
     }
 
-    @Test
-    void appliesRepeatedSwapOfFieldNamesOnce() {
-        startCluster();
+    /** The Java driver and gocql give the repeat a later timestamp. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1000, 0", "0, 5", "0, -5"})
+    void appliesRepeatedSwapOfFieldNamesOnce(int toleranceMillis, int repeatOffsetMillis) {
+        startCluster(new Scenario(1, 3, 3), Duration.ofMillis(toleranceMillis));
         requireSuccess("CREATE TYPE music.point (x int, y text)");
         String swap = "ALTER TYPE music.point RENAME x TO y AND y TO x";
         long timestamp = scenario.getTimestamp();
 
         assertThat(execute(swap, timestamp).message()).isEmpty();
+        assertThat(execute(swap, timestamp + TimeUnit.MILLISECONDS.toMicros(repeatOffsetMillis))
+                        .error())
+                .isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        scenario.simulation.runFor(Duration.ofSeconds(11));
         assertThat(execute(swap, timestamp).error()).isEqualTo(ErrorCode.WRITE_TIMEOUT);
+        requireSuccess(swap);
     }
 
     @Test
@@ -229,17 +237,18 @@ class StatementOrderTest {
         requireSuccess(TRUNCATE);
     }
 
-    @Test
-    void keepsWriteWhoseCoordinatorIsDownIfChangesMayProceedWithoutIt() {
+    @ParameterizedTest
+    @CsvSource({"2000, 0, false", "0, 0, false", "0, 0, true", "0, 1000, false"})
+    void keepsWriteWhoseCoordinatorIsDownIfChangesMayProceedWithoutIt(
+            int delayMillis, int leadMillis, boolean isBackdated) {
         startCluster();
         frontEnds = new FrontEnds(scenario.cluster, true);
-        long timestamp = scenario.getTimestamp() - 1;
-        assertThat(scenario.simulation
-                        .await(submit(2, INSERT, scenario.getTimestamp()))
-                        .message())
+        long timestamp = scenario.getTimestamp() + TimeUnit.MILLISECONDS.toMicros(leadMillis) - 1;
+        String insert = INSERT + (isBackdated ? " USING TIMESTAMP " + (timestamp - TimeUnit.SECONDS.toMicros(1)) : "");
+        assertThat(scenario.simulation.await(submit(2, insert, timestamp + 1)).message())
                 .isEmpty();
         scenario.getNode(2).getMachine().killProcess();
-        scenario.simulation.runFor(Duration.ofSeconds(2));
+        scenario.simulation.runFor(Duration.ofMillis(delayMillis));
 
         assertThat(scenario.simulation.await(submit(0, TRUNCATE, timestamp)).message())
                 .contains("later writes");
@@ -248,7 +257,8 @@ class StatementOrderTest {
                         .values())
                 .containsExactly(1);
         assertThat(scenario.simulation
-                        .await(submit(0, TRUNCATE, scenario.getTimestamp()))
+                        .await(submit(
+                                0, TRUNCATE, scenario.getTimestamp() + TimeUnit.MILLISECONDS.toMicros(leadMillis)))
                         .message())
                 .isEmpty();
     }
@@ -273,7 +283,9 @@ class StatementOrderTest {
         runWithClockOffset(TimeUnit.MINUTES.toMicros(11));
         scenario.executeStatement(scenario.connectClient(0), "CREATE ROLE writer");
 
-        assertThat(scenario.cluster.getLatestMetadata().getStatementRecords()).hasSize(2);
+        assertThat(scenario.cluster.getLatestMetadata().getStatementRecords())
+                .filteredOn(record -> !record.isFloor())
+                .hasSize(1);
         assertThat(execute(GRANT, timestamp).message()).contains("could undo a later change");
     }
 
@@ -325,6 +337,44 @@ class StatementOrderTest {
         assertThat(scenario.cluster.getLatestMetadata().isEnabled(ClusterFeature.STATEMENT_ORDERING))
                 .isFalse();
         assertThat(scenario.cluster.getLatestMetadata().getStatementRecords()).isEmpty();
+    }
+
+    @Test
+    void refusesGrantThatWasOvertakenDuringUpgradeAndArrivesAfterIt() {
+        startCluster(new Scenario(1, Layouts.createFixedLayout(3, 3, 5).withMaxProtocolVersion(4)), Duration.ZERO);
+        long timestamp = scenario.getTimestamp() - 1;
+        requireSuccess(REVOKE);
+        scenario.simulation.runFor(Duration.ofSeconds(2));
+
+        scenario.cluster.setMaxProtocolVersion(ProtocolVersions.SUPPORTED.newest());
+        scenario.cluster.getNodes().forEach(scenario::restart);
+        scenario.simulation.runUntil(
+                () -> scenario.cluster.getLatestMetadata().isEnabled(ClusterFeature.STATEMENT_ORDERING));
+        long enabledTimestamp = scenario.getTimestamp();
+        scenario.converge();
+
+        assertThat(execute(GRANT, timestamp).message()).contains("could undo a later change");
+        assertThat(execute("ALTER TABLE music.pairs WITH import_mode = true", enabledTimestamp - 1)
+                        .message())
+                .isEmpty();
+        assertThat(execute(INSERT, timestamp).message()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {TRUNCATE, DROP_TABLE + "|" + CREATE_TABLE})
+    void ordersImportWithBackdatedDefaultTimestampsByArrival(String deletion) {
+        startCluster();
+        requireSuccess(deletion.split("\\|"));
+        requireSuccess("ALTER TABLE music.pairs WITH import_mode = true");
+        long timestamp = scenario.getTimestamp();
+        scenario.simulation.runFor(Duration.ofMillis(10));
+
+        assertThat(execute(INSERT, timestamp - TimeUnit.DAYS.toMicros(365)).message())
+                .isEmpty();
+
+        assertThat(execute(TRUNCATE, timestamp).message()).contains("later writes");
+        assertThat(execute(INSERT, timestamp - TimeUnit.MINUTES.toMicros(1)).message())
+                .contains("TRUNCATE or DROP");
     }
 
     private void runWithClockOffset(long offsetMicros) {

@@ -157,7 +157,8 @@ class UnresponsiveMemberTest {
                 first.getMetadata().getNodeByAddress(unresponsive.getAddress()).id();
         scenario.simulation.await(
                 first.call(node -> node.getCluster().propose(new RingChange.RemoveNode(unresponsiveId))));
-        // The member may have coordinated a write whose timestamp is this far ahead.
+        // The member may have coordinated a write whose timestamp is 2 s ahead. tutti remove-node waits that long.
+        assertThat(execute(first, "DROP TABLE shop.pairs").message()).contains("restarted or left");
         scenario.simulation.runFor(Duration.ofSeconds(2));
 
         requireSuccess(first, "DROP TABLE shop.pairs", CREATE_TABLE);
