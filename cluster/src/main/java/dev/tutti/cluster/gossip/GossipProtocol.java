@@ -15,7 +15,7 @@ final class GossipProtocol {
      */
     record Ping(
             UUID clusterId,
-            @Nullable String clusterName,
+            String clusterName,
             int targetId,
             long epoch,
             long clusterMicros,

@@ -76,8 +76,4 @@ public record TableMetadata(
         }
         return lastId;
     }
-
-    public List<ColumnMetadata> getColumns(ColumnKind kind) {
-        return columns.stream().filter(column -> column.kind() == kind).toList();
-    }
 }

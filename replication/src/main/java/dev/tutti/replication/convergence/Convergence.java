@@ -115,8 +115,5 @@ public interface Convergence {
     /** The operator's override: lets the overridable replicas that satisfy isPermitted answer, and returns them. */
     List<UnreadyReplica> overrideReadReadiness(Predicate<UnreadyReplica> isPermitted);
 
-    /** Returns whether this shard has no backlog to pull from any reachable peer, so that reads may prefer it. */
-    boolean isCaughtUp();
-
     ConvergenceStatus getStatus();
 }

@@ -312,11 +312,6 @@ public final class ConvergenceService implements Convergence {
     }
 
     @Override
-    public boolean isCaughtUp() {
-        return !updater.getLag().hasBacklog();
-    }
-
-    @Override
     public ConvergenceStatus getStatus() {
         TransferCounters transfer = context.transfer().counters();
         var counters = new ConvergenceStatus.Counters(

@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * Writes stored atoms again, to a majority of their replicas, with their original timestamps and expiry times. Confined
  * to the loop of the {@link DataService}.
  */
-public final class BulkWriter {
+public record BulkWriter(EventLoop loop, DataService data, ClusterService cluster) {
     static final int MAX_BATCH_BYTES = 512 << 10;
     private static final int MAX_BATCH_MUTATION_COUNT = 512;
 
@@ -33,16 +33,6 @@ public final class BulkWriter {
     private static final int MAX_WRITE_ATTEMPT_COUNT = 6;
 
     private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-    private final EventLoop loop;
-    private final DataService data;
-    private final ClusterService cluster;
-
-    public BulkWriter(EventLoop loop, DataService data, ClusterService cluster) {
-        this.loop = loop;
-        this.data = data;
-        this.cluster = cluster;
-    }
 
     public static boolean isBatchFull(int mutationCount, long byteCount) {
         return mutationCount >= MAX_BATCH_MUTATION_COUNT || byteCount >= MAX_BATCH_BYTES;

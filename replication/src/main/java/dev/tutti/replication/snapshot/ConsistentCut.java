@@ -4,7 +4,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.SyncedReplica;
@@ -98,11 +97,12 @@ final class ConsistentCut {
      */
     CompletableFuture<SavedView> addRecentWrites(SavedView view, ViewFileWriter writer, long suspensionTimeoutNanos) {
         return callParticipants(participant -> beginCut(participant, suspensionTimeoutNanos))
-                .thenCompose(_ -> callParticipants(participant -> sendRequest(participant, CutProtocol.RESUME, cutId)))
+                .thenCompose(
+                        _ -> callParticipants(participant -> transfer.callPeer(participant, CutProtocol.RESUME, cutId)))
                 .thenCompose(this::confirmMetadata)
                 .thenCompose(_ -> fetchScopes(view, writer))
                 .whenComplete((_, _) -> {
-                    var _ = callParticipants(participant -> sendRequest(participant, CutProtocol.CLOSE, cutId));
+                    var _ = callParticipants(participant -> transfer.callPeer(participant, CutProtocol.CLOSE, cutId));
                 });
     }
 
@@ -165,7 +165,7 @@ final class ConsistentCut {
             for (int index = 0; index < entry.getValue().size(); index++) {
                 TransferScope scope = entry.getValue().get(index).scope();
                 var request = new OpenRequest(cutId, index);
-                extended = extended.thenCompose(previous -> sendRequest(participant, CutProtocol.OPEN, request)
+                extended = extended.thenCompose(previous -> transfer.callPeer(participant, CutProtocol.OPEN, request)
                         .thenCompose(session ->
                                 new SessionReader(transfer, participant, scope, session, writer::addRow).readRows())
                         .thenCompose(_ ->
@@ -177,14 +177,5 @@ final class ConsistentCut {
 
     private <R> CompletableFuture<List<R>> callParticipants(Function<Endpoint, CompletableFuture<R>> call) {
         return Futures.collect(scopesByParticipant.keySet().stream().map(call).toList());
-    }
-
-    private <Q, R> CompletableFuture<R> sendRequest(Endpoint participant, RpcMethod<Q, R> method, Q request) {
-        return shard.rpc()
-                .call(
-                        participant,
-                        method,
-                        request,
-                        transfer.settings().timeout().toNanos());
     }
 }

@@ -1,11 +1,8 @@
 package dev.tutti.replication.transfer;
 
 import dev.tutti.core.bytes.MalformedDataException;
-import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.replication.transfer.TransferProtocol.FileRequest;
 import dev.tutti.replication.transfer.TransferProtocol.FileResponse;
-import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import dev.tutti.storage.ShippedFile;
 import dev.tutti.storage.file.IncomingFile;
 import java.io.IOException;
@@ -20,11 +17,11 @@ final class FileFetcher {
     private static final int MESSAGES_PER_WRITE = 4;
 
     private final TransferContext context;
-    private final Endpoint source;
+    private final RemoteSession session;
     private final Purpose purpose;
-    private final OpenedSession session;
+    private final List<ShippedFile> files;
     private final RowImporter importer;
-    private final SessionRenewer renewer;
+
     private int fileIndex;
     private long offset;
     private CompletableFuture<?> runningWrite = CompletableFuture.completedFuture(null);
@@ -33,28 +30,24 @@ final class FileFetcher {
 
     FileFetcher(
             TransferContext context,
-            Endpoint source,
+            RemoteSession session,
             Purpose purpose,
-            OpenedSession session,
-            RowImporter importer,
-            SessionRenewer renewer) {
-        this.renewer = renewer;
+            List<ShippedFile> files,
+            RowImporter importer) {
         this.context = context;
-        this.source = source;
-        this.purpose = purpose;
         this.session = session;
+        this.purpose = purpose;
+        this.files = files;
         this.importer = importer;
     }
 
     /** Once the future has completed either way, nothing is being written. */
     CompletableFuture<Void> run() {
-        if (session.files().isEmpty()) {
+        if (files.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> result = Futures.repeatWhile(
-                context.loop(),
-                () -> fetchFile(session.files().get(fileIndex))
-                        .thenApply(_ -> ++fileIndex < session.files().size()));
+                context.loop(), () -> fetchFile(files.get(fileIndex)).thenApply(_ -> ++fileIndex < files.size()));
         return result.exceptionallyCompose(
                 _ -> runningWrite.handle((_, _) -> true).thenCompose(_ -> result));
     }
@@ -88,14 +81,7 @@ final class FileFetcher {
         var parts = new ArrayList<CompletableFuture<FileResponse>>();
         int partBytes = context.settings().pageBytes();
         for (; parts.size() < MESSAGES_PER_WRITE && offset < sizeBytes; offset += partBytes) {
-            var request = new FileRequest(
-                    session.sessionId(), fileIndex, offset, (int) Math.min(partBytes, sizeBytes - offset));
-            parts.add(context.rpc()
-                    .call(
-                            source,
-                            TransferProtocol.FETCH_FILE,
-                            request,
-                            context.settings().timeout().toNanos()));
+            parts.add(session.fetchFilePart(fileIndex, offset, (int) Math.min(partBytes, sizeBytes - offset)));
         }
         return Futures.collect(parts);
     }
@@ -107,7 +93,7 @@ final class FileFetcher {
 
     private CompletableFuture<Void> verifyFile(IncomingFile file) {
         return Futures.repeatWhile(context.loop(), () -> {
-                    renewer.renewIfDue();
+                    session.renewIfDue();
                     return context.runBlocking(purpose, file::verifyNext);
                 })
                 .exceptionallyCompose(failure -> {
@@ -115,7 +101,8 @@ final class FileFetcher {
                         return CompletableFuture.failedFuture(failure);
                     }
                     corruptFileIndex = fileIndex;
-                    throw new TransferException("a file from " + source + " is corrupt: " + malformed.getMessage());
+                    throw new TransferException(
+                            "a file from " + session.source + " is corrupt: " + malformed.getMessage());
                 });
     }
 }

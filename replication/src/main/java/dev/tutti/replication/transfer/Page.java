@@ -15,7 +15,7 @@ final class Page {
     private final ScopedScanner scanner;
     private final int pageBytes;
     private final int rowsPerLeaf;
-    private final boolean mayBeEmpty;
+
     /** The rows, in the form of {@link RowBatch}. */
     private final ByteWriter partitions = new ByteWriter();
 
@@ -26,19 +26,20 @@ final class Page {
     private boolean startsInsidePartition;
     private boolean endsInsidePartition;
 
-    /** @param mayBeEmpty whether a page ends where the scanner pauses, even without a row */
-    Page(ScopedScanner scanner, int pageBytes, Purpose purpose, boolean mayBeEmpty) {
-        this.mayBeEmpty = mayBeEmpty;
+    Page(ScopedScanner scanner, int pageBytes, Purpose purpose) {
         this.scanner = scanner;
         this.pageBytes = pageBytes;
         rowsPerLeaf = purpose.getRowsPerLeaf();
     }
 
-    /** Replaces the rows by the following ones. A page ends inside a partition only at twice its usual size. */
+    /**
+     * Replaces the rows by the following ones. A page ends where the scanner pauses, even without a row. Otherwise it
+     * ends inside a partition only at twice its usual size.
+     */
     PageSummary readNext() throws StorageException {
         if (!isStarted || scanner.isPaused()) {
             isStarted = true;
-            advanceScanner();
+            hasRow = scanner.nextRowOrPause();
         }
         startsInsidePartition = isInsidePartition();
         partitions.clear();
@@ -50,17 +51,13 @@ final class Page {
                 RowCursor row = scanner.getRow();
                 partitions.writeBytes(row.array(), row.rowOffset(), row.rowLength());
                 rowHashes.addLong(scanner.computeRowHash());
-                advanceScanner();
+                hasRow = scanner.nextRowOrPause();
             } while (isOnSelectedRow() && !scanner.isFirstRow() && partitions.length() < 2 * pageBytes);
             partitions.endSizedBytes(rowsFieldOffset);
         }
         endsInsidePartition = isInsidePartition();
         leafCount = Math.ceilDiv(rowHashes.size(), rowsPerLeaf);
         return new PageSummary(rowHashes.size(), sumLeaves(rowHashes, leafCount), getEnd());
-    }
-
-    private void advanceScanner() throws StorageException {
-        hasRow = mayBeEmpty ? scanner.nextRowOrPause() : scanner.next();
     }
 
     private boolean isInsidePartition() {

@@ -65,17 +65,10 @@ final class ScopedScanner implements AutoCloseable {
         return scanner.getMaxEntryBytes();
     }
 
-    /** Moves to the next row, however many rows it must skip, and returns whether there is one. */
-    boolean next() throws StorageException {
-        while (nextRowOrPause()) {
-            if (!isPaused) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Like {@link #next}, but pauses on a skipped row after maxSkippedBytes of them, or twice that inside a partition. */
+    /**
+     * Moves to the next row, and returns whether there is one. Pauses on a skipped row after maxSkippedBytes of them, or
+     * twice that inside a partition.
+     */
     boolean nextRowOrPause() throws StorageException {
         if (isPaused) {
             isPaused = false;

@@ -6,7 +6,6 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
 import java.io.IOException;
@@ -23,7 +22,7 @@ public final class SessionReader {
     }
 
     private final TransferContext context;
-    private final Endpoint source;
+    private final RemoteSession remote;
     private final TransferScope scope;
     private final OpenedSession session;
     private final RowConsumer consumer;
@@ -37,7 +36,7 @@ public final class SessionReader {
             OpenedSession session,
             RowConsumer consumer) {
         this.context = context;
-        this.source = source;
+        remote = new RemoteSession(context, source, session.sessionId());
         this.scope = scope;
         this.session = session;
         this.consumer = consumer;
@@ -51,13 +50,7 @@ public final class SessionReader {
                 .thenCompose(_ -> Futures.repeatWhile(context.loop(), this::readPage))
                 .whenComplete((_, _) -> {
                     memory.release();
-                    var request = new CloseRequest(session.sessionId(), null);
-                    var _ = context.rpc()
-                            .call(
-                                    source,
-                                    TransferProtocol.CLOSE,
-                                    request,
-                                    context.settings().timeout().toNanos());
+                    remote.close(null);
                 });
     }
 
@@ -66,7 +59,7 @@ public final class SessionReader {
         var leaves = new BitSet();
         leaves.set(0, Objects.requireNonNull(nextPage).leafSums().length);
         var request = new PageRequest(session.sessionId(), pageIndex++, leaves.toByteArray(), new long[0]);
-        return new PageFetcher(context, source).fetchRows(request).thenCompose(response -> {
+        return remote.fetchRows(request).thenCompose(response -> {
             nextPage = response.next();
             return context.runBlocking(scope.purpose(), () -> {
                 consumeRows(response.rows().decompress());

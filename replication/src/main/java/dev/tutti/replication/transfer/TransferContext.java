@@ -2,8 +2,10 @@ package dev.tutti.replication.transfer;
 
 import dev.tutti.core.runtime.BackgroundScheduler;
 import dev.tutti.core.runtime.BackgroundScheduler.JobKind;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
+import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.storage.PartitionStore;
 import dev.tutti.storage.StorageEngine;
@@ -31,6 +33,11 @@ public record TransferContext(
 
     public StorageHealth storageHealth() {
         return engine;
+    }
+
+    /** Calls a peer with the timeout of transfers. */
+    public <Q, R> CompletableFuture<R> callPeer(Endpoint peer, RpcMethod<Q, R> method, Q request) {
+        return rpc.call(peer, method, request, settings.timeout().toNanos());
     }
 
     /** Runs a slice off the loop. It is paced unless a client waits for it. */

@@ -4,7 +4,6 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.Futures;
-import dev.tutti.replication.transfer.TransferProtocol.CloseRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageRequest;
 import dev.tutti.replication.transfer.TransferProtocol.PageResponse;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
@@ -17,17 +16,36 @@ import org.jspecify.annotations.Nullable;
  * while the next page is fetched. Shipped files follow. Confined to the shard's event loop.
  */
 public final class TransferReceiver {
+    /**
+     * What a transfer has done so far.
+     *
+     * @param sourceRowCount the rows in the source's pages
+     * @param receivedRowBytes uncompressed
+     * @param shippedBytes the size of the received files
+     * @param lostRowCount the received rows of an audit that no write in flight explains
+     * @param hasRefusedRows whether a full disk took only the deletions, so that the transfer fails at its end
+     */
+    public record Tally(
+            long sourceRowCount,
+            long receivedRowCount,
+            long receivedRowBytes,
+            long shippedBytes,
+            long lostRowCount,
+            boolean hasRefusedRows) {
+        public static final Tally EMPTY = new Tally(0, 0, 0, 0, 0, false);
+    }
+
     /** A received entry is held compressed and decompressed while the next one arrives. */
     static final int RECEIVED_COPY_COUNT = 3;
 
     private final TransferContext context;
-    private final Endpoint source;
+
     private final Purpose purpose;
     private final long sessionId;
     private final TransferScope scope;
     private final RowImporter importer;
     private final DeletionImporter deletions;
-    private final SessionRenewer renewer;
+    private final RemoteSession remote;
     private final FileFetcher files;
     private final TransferMemory memory;
     private final long receivedEntryBytes;
@@ -44,7 +62,7 @@ public final class TransferReceiver {
     public TransferReceiver(
             TransferContext context, Endpoint source, TransferScope scope, OpenedSession session, ImportGuard guard) {
         this.context = context;
-        this.source = source;
+
         purpose = scope.purpose();
         sessionId = session.sessionId();
         summary = session.firstPage();
@@ -55,8 +73,8 @@ public final class TransferReceiver {
         receivedEntryBytes = RECEIVED_COPY_COUNT * session.maxEntryBytes();
         importer = new RowImporter(context, scope, guard, !session.files().isEmpty());
         deletions = new DeletionImporter(context, importer);
-        renewer = new SessionRenewer(context, source, sessionId);
-        files = new FileFetcher(context, source, purpose, session, importer, renewer);
+        remote = new RemoteSession(context, source, sessionId);
+        files = new FileFetcher(context, remote, purpose, session.files(), importer);
     }
 
     /** Applies rows that arrived without a session. The future completes like that of {@link #run}. */
@@ -83,40 +101,19 @@ public final class TransferReceiver {
         return result.exceptionallyCompose(_ -> runningImport.exceptionally(_ -> null))
                 .thenCompose(_ -> {
                     memory.release();
-                    var request = new CloseRequest(sessionId, files.getCorruptFileIndex());
-                    // If the request is lost, the source ends the session after its timeout.
-                    var _ = context.rpc().call(source, TransferProtocol.CLOSE, request, getTimeoutNanos());
+                    remote.close(files.getCorruptFileIndex());
                     return result.exceptionallyCompose(_ -> importer.close().thenCompose(_ -> result));
                 });
     }
 
-    /** Returns whether a full disk took only the deletions, so that the transfer fails at its end. */
-    public boolean hasRefusedRows() {
-        return deletions.hasRefusedRows();
-    }
-
-    /** Returns how many rows the source had in the pages so far. */
-    public long getSourceRowCount() {
-        return sourceRowCount;
-    }
-
-    /** Returns the size of the shipped files received so far. */
-    public long getShippedBytes() {
-        return files.getReceivedBytes();
-    }
-
-    public long getReceivedRowCount() {
-        return receivedRowCount;
-    }
-
-    /** Returns how many received rows of an audit no write in flight explains. */
-    public long getLostRowCount() {
-        return lostRows == null ? 0 : lostRows.getLostRowCount();
-    }
-
-    /** Returns the uncompressed size of the rows received so far. */
-    public long getReceivedBytes() {
-        return receivedBytes;
+    public Tally getTally() {
+        return new Tally(
+                sourceRowCount,
+                receivedRowCount,
+                receivedBytes,
+                files.getReceivedBytes(),
+                lostRows == null ? 0 : lostRows.getLostRowCount(),
+                deletions.hasRefusedRows());
     }
 
     private CompletableFuture<Void> pullPages() {
@@ -135,7 +132,7 @@ public final class TransferReceiver {
         }
         sourceRowCount += page.rowCount();
         return createPageRequest(comparator, page, pageIndex++)
-                .thenCompose(new PageFetcher(context, source)::fetchRows)
+                .thenCompose(remote::fetchRows)
                 .thenCompose(response -> runningImport.thenApply(_ -> startImport(page, response)));
     }
 
@@ -148,7 +145,7 @@ public final class TransferReceiver {
     }
 
     private CompletableFuture<PageRequest> comparePage(PageComparator comparator, PageSummary page, int index) {
-        renewer.renewIfDue();
+        remote.renewIfDue();
         int sliceBytes = 2 * context.settings().pageBytes();
         return context.runBlocking(
                         purpose,
@@ -174,9 +171,5 @@ public final class TransferReceiver {
         }
         summary = response.next();
         return true;
-    }
-
-    private long getTimeoutNanos() {
-        return context.settings().timeout().toNanos();
     }
 }

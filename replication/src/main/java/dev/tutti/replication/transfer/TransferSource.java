@@ -63,27 +63,22 @@ public final class TransferSource {
      * Opens a session over at least everything that is visible now.
      *
      * @param minShippedBytes see {@link dev.tutti.storage.TransferStore#openExport}
-     * @param acceptsEmptyPages false if the receiver takes a page without rows for the last one
      * @param sendsWholePartitions see {@link Page#selectRows}
      * @param isValid checked after each page is read; false ends the session with a failure
      */
     public CompletableFuture<OpenedSession> open(
-            TransferScope scope,
-            long minShippedBytes,
-            boolean acceptsEmptyPages,
-            boolean sendsWholePartitions,
-            BooleanSupplier isValid) {
+            TransferScope scope, long minShippedBytes, boolean sendsWholePartitions, BooleanSupplier isValid) {
+
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
         return memory.reserveScan(scope, 0)
-                .thenCompose(_ -> openSession(
-                        scope, null, minShippedBytes, acceptsEmptyPages, sendsWholePartitions, isValid, memory));
+                .thenCompose(_ -> openSession(scope, null, minShippedBytes, sendsWholePartitions, isValid, memory));
     }
 
     /** Opens a session over scanner, which returns what scope selects. The session's end, or a failure, closes scanner. */
     public CompletableFuture<OpenedSession> openFromScanner(TransferScope scope, PartitionScanner scanner) {
         var memory = new TransferMemory(context, scope.purpose(), MemoryPool.TRANSFER_SOURCE);
         return memory.reserveBytes(scanner.estimateMemoryBytes())
-                .thenCompose(_ -> openSession(scope, scanner, NO_SHIPPING, true, false, () -> true, memory))
+                .thenCompose(_ -> openSession(scope, scanner, NO_SHIPPING, false, () -> true, memory))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
                         scanner.close();
@@ -95,7 +90,6 @@ public final class TransferSource {
             TransferScope scope,
             @Nullable PartitionScanner openScanner,
             long minShippedBytes,
-            boolean acceptsEmptyPages,
             boolean sendsWholePartitions,
             BooleanSupplier isValid,
             TransferMemory memory) {
@@ -110,7 +104,6 @@ public final class TransferSource {
                 scope,
                 openScanner,
                 minShippedBytes,
-                acceptsEmptyPages,
                 sendsWholePartitions,
                 isValid,
                 memory);
@@ -200,7 +193,6 @@ public final class TransferSource {
                 TransferScope scope,
                 @Nullable PartitionScanner openScanner,
                 long minShippedBytes,
-                boolean acceptsEmptyPages,
                 boolean sendsWholePartitions,
                 BooleanSupplier isValid,
                 TransferMemory memory) {
@@ -215,7 +207,7 @@ public final class TransferSource {
                     : null;
             PartitionScanner rows = export == null ? openScanner : export.getScanner();
             scanner = rows == null ? new ScopedScanner(context, scope) : new ScopedScanner(context, scope, rows);
-            page = new Page(scanner, context.settings().pageBytes(), purpose, acceptsEmptyPages);
+            page = new Page(scanner, context.settings().pageBytes(), purpose);
         }
 
         CompletableFuture<PageResponse> fetchPage(PageRequest request) {

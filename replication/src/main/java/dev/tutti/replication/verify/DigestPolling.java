@@ -21,7 +21,7 @@ import java.util.function.Function;
 final class DigestPolling {
     private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** A replica that ignores {@link DigestRequest#scanId} needs this long for a whole page. */
+    /** For one request, and for which a finished scan waits for the next request. */
     private static final long TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     private final EventLoop loop;
@@ -47,10 +47,7 @@ final class DigestPolling {
     }
 
     CompletableFuture<DigestPage> answerRequest(DigestRequest request) {
-        Long scanId = request.scanId();
-        if (scanId == null) {
-            return startScan.apply(request);
-        }
+        long scanId = request.scanId();
         CompletableFuture<DigestPage> pendingScan = pendingScansById.get(scanId);
         CompletableFuture<DigestPage> scan = pendingScan == null ? startScan.apply(request) : pendingScan;
         CompletableFuture<DigestPage> answer = scan.copy();

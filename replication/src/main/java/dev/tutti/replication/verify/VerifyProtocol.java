@@ -20,7 +20,7 @@ final class VerifyProtocol {
 
     /**
      * @param rangeWords the words of a bit set of ranges
-     * @param scanId the same in each repetition of this request; null if the caller accepts no pending page
+     * @param scanId the same in each repetition of this request
      */
     record DigestRequest(
             int tableId,
@@ -30,7 +30,7 @@ final class VerifyProtocol {
             long nowSeconds,
             @JsonProperty("maxStamp") long maxHlcTime,
             List<Integer> hiddenColumnIds,
-            @Nullable Long scanId) {}
+            long scanId) {}
 
     /**
      * A hash of a partition's live atoms up to {@link DigestRequest#maxHlcTime}, and the number of all its live rows.

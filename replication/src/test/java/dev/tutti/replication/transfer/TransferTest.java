@@ -59,7 +59,7 @@ class TransferTest {
     private final TransferContext receiver = startShard("10.0.0.2");
     private final TransferSource source = new TransferSource(sender);
     private long minShippedBytes = TransferSource.NO_SHIPPING;
-    private boolean acceptsEmptyPages = true;
+
     private boolean sendsWholePartitions;
     private Duration receiverSliceDelay = Duration.ZERO;
 
@@ -298,10 +298,8 @@ class TransferTest {
         assertThat(hashRows(receiver)).hasSize(10);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void endsPageWithinDeletedRowsOnlyIfReceiverAcceptsEmptyPages(boolean isAccepted) {
-        acceptsEmptyPages = isAccepted;
+    @Test
+    void endsPageWithinDeletedRows() {
         writeRows(sender, 0, 5_000);
         write(sender, List.of(createPartitionDelete(0, 20), createWrite(0, 2_500, 30), createWrite(0, 5_000, 30)));
         // The tombstone is outside the scope, and must hide its rows nevertheless.
@@ -314,7 +312,7 @@ class TransferTest {
             return pull.isDone();
         });
 
-        assertThat(firstPage.rowCount()).isEqualTo(isAccepted ? 0 : 2);
+        assertThat(firstPage.rowCount()).isZero();
         assertThat(hashRows(receiver)).hasSize(2);
         simulation.runFor(Duration.ofMillis(100));
         simulation.await(pull(ALL_ATOMS, _ -> {}));
@@ -605,8 +603,7 @@ class TransferTest {
 
     private CompletableFuture<TransferSource.OpenedSession> openSession(TransferScope scope) {
         return Futures.callOn(
-                sender.loop(),
-                () -> source.open(scope, minShippedBytes, acceptsEmptyPages, sendsWholePartitions, () -> true));
+                sender.loop(), () -> source.open(scope, minShippedBytes, sendsWholePartitions, () -> true));
     }
 
     private CompletableFuture<Void> pull(TransferScope scope, ImportGuard guard) {
@@ -657,8 +654,10 @@ class TransferTest {
     private static List<Long> hashRows(TransferContext shard) {
         var hashes = new ArrayList<Long>();
         try (var scanner = new ScopedScanner(shard, ALL_ATOMS)) {
-            while (scanner.next()) {
-                hashes.add(scanner.computeRowHash());
+            while (scanner.nextRowOrPause()) {
+                if (!scanner.isPaused()) {
+                    hashes.add(scanner.computeRowHash());
+                }
             }
         } catch (StorageException e) {
             throw new UncheckedIOException(e);

@@ -23,8 +23,8 @@ class DigestScanTest {
 
     @Test
     void endsSlicesAndPageWithinDeletedRows() throws StorageException {
-        var scan = new DigestScan(
-                scanner, new DigestRequest(1, new long[] {1}, null, Long.MAX_VALUE, 0, 0, List.of(), null));
+        var scan =
+                new DigestScan(scanner, new DigestRequest(1, new long[] {1}, null, Long.MAX_VALUE, 0, 0, List.of(), 0));
 
         assertThat(scan.scanSlice()).isTrue();
         assertThat(scanner.getReadBytes()).isLessThan(1 << 20);

@@ -178,7 +178,7 @@ public final class Auditor {
                 definition.droppedColumnIds());
         Pull pull = pullFactory.createAuditPull(links, definition.id(), garbage);
         return pull.run(response -> checkSource(response, watermarks))
-                .whenComplete((_, _) -> lostRowCount += pull.getLostRowCount());
+                .whenComplete((_, _) -> lostRowCount += pull.getTally().lostRowCount());
     }
 
     /** Bounds the expiry horizons at which both ends open their scanners, which they do within two timeouts. */

@@ -58,8 +58,7 @@ public final class PartitionRepairer {
     /** See {@link Convergence#repairPartition}. */
     public CompletableFuture<Long> repairPartition(Endpoint target, Endpoint source, int keyspaceId, PartitionKey key) {
         var request = new PartitionRepairRequest(source, keyspaceId, key);
-        long timeoutNanos = context.settings().transfer().timeout().toNanos();
-        return context.rpc().call(target, PullProtocol.REPAIR_PARTITION, request, timeoutNanos);
+        return context.transfer().callPeer(target, PullProtocol.REPAIR_PARTITION, request);
     }
 
     private CompletableFuture<Long> handleRequest(PartitionRepairRequest request) {

@@ -16,6 +16,7 @@ import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.RowBatch;
 import dev.tutti.replication.transfer.TransferException;
 import dev.tutti.replication.transfer.TransferReceiver;
+import dev.tutti.replication.transfer.TransferReceiver.Tally;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
@@ -107,9 +108,8 @@ public final class Pull {
      */
     CompletableFuture<PullResponse> run(Consumer<PullResponse> openListener) {
         long[] pins = collect(links, link -> link.replica.pinWatermark());
-        long timeoutNanos = context.settings().transfer().timeout().toNanos();
-        return context.rpc()
-                .call(source.endpoint, PullProtocol.OPEN, request, timeoutNanos)
+        return context.transfer()
+                .callPeer(source.endpoint, PullProtocol.OPEN, request)
                 .thenCompose(response -> {
                     Supplier<CompletableFuture<PullResponse>> receive = () -> {
                         openListener.accept(response);
@@ -127,29 +127,8 @@ public final class Pull {
                 });
     }
 
-    long getSourceRowCount() {
-        return receiver == null ? 0 : receiver.getSourceRowCount();
-    }
-
-    long getReceivedRowCount() {
-        return receiver == null ? 0 : receiver.getReceivedRowCount();
-    }
-
-    /** See {@link TransferReceiver#hasRefusedRows}. */
-    boolean hasRefusedRows() {
-        return receiver != null && receiver.hasRefusedRows();
-    }
-
-    long getLostRowCount() {
-        return receiver == null ? 0 : receiver.getLostRowCount();
-    }
-
-    long getReceivedBytes() {
-        return receiver == null ? 0 : receiver.getReceivedBytes() + receiver.getShippedBytes();
-    }
-
-    long getShippedBytes() {
-        return receiver == null ? 0 : receiver.getShippedBytes();
+    Tally getTally() {
+        return receiver == null ? Tally.EMPTY : receiver.getTally();
     }
 
     private CompletableFuture<Void> receiveRows(PullResponse response) {

@@ -22,7 +22,7 @@ final class PullProtocol {
      * @param syncedHlcTimes the pair watermarks, which the source uses instead if importTokens are still its own
      * @param maxWatermarks see {@link RangeReplica#getMaxSourceWatermark}
      * @param minShippedBytes see {@link dev.tutti.storage.TransferStore#openExport}
-     * @param acceptsEmptyPages see {@link dev.tutti.replication.transfer.TransferSource#open}
+     * @param acceptsEmptyPages always true. A source of protocol version 4 reads it.
      */
     record PullRequest(
             int keyspaceId,

@@ -178,12 +178,7 @@ public final class PullResponder {
 
         private CompletableFuture<PullResponse> openSession() {
             return transferSource
-                    .open(
-                            scope,
-                            request.minShippedBytes(),
-                            request.acceptsEmptyPages(),
-                            requiresWholePartitions(),
-                            this::isValid)
+                    .open(scope, request.minShippedBytes(), requiresWholePartitions(), this::isValid)
                     .thenApply(session -> respond(session, null));
         }
 

@@ -14,6 +14,7 @@ import dev.tutti.replication.convergence.state.ReplicaTable;
 import dev.tutti.replication.convergence.state.SourceFlags;
 import dev.tutti.replication.transfer.Purpose;
 import dev.tutti.replication.transfer.TransferException;
+import dev.tutti.replication.transfer.TransferReceiver.Tally;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumMap;
@@ -268,6 +269,7 @@ public final class PullScheduler {
         links.forEach(link -> link.replica.setBusy(true));
         var completion = pull.run(response -> checkSource(kind, links, response, localTotals))
                 .handle((response, failure) -> {
+                    Tally tally = pull.getTally();
                     lane.runningPullCount--;
                     peer.recordPullEnd();
                     for (ReplicaLink link : links) {
@@ -283,19 +285,20 @@ public final class PullScheduler {
                                 links.getFirst().replica.range,
                                 peer.endpoint,
                                 response.hlcTime(),
-                                pull.getReceivedRowCount(),
-                                pull.getSourceRowCount(),
-                                pull.getShippedBytes());
-                        resizeBatch(lane, links.size(), pull);
+                                tally.receivedRowCount(),
+                                tally.sourceRowCount(),
+                                tally.shippedBytes());
+                        resizeBatch(lane, links.size(), tally);
                     } else {
                         recordFailure(lane, peer, failure);
-                        if (pull.hasRefusedRows()) {
-                            resizeBatch(lane, links.size(), pull);
+                        if (tally.hasRefusedRows()) {
+                            resizeBatch(lane, links.size(), tally);
                             delayPullsIfDiskIsFull(peer, context.getNowNanos() - startNanos);
                         }
                     }
                     (kind == LaneKind.SNAPSHOT ? bootstrapProgress : catchUpProgress)
-                            .addReceivedBytes(links.getFirst().replica.keyspace, pull.getReceivedBytes());
+                            .addReceivedBytes(
+                                    links.getFirst().replica.keyspace, tally.receivedRowBytes() + tally.shippedBytes());
                     progressListener.run();
                     return failure == null;
                 });
@@ -376,13 +379,13 @@ public final class PullScheduler {
         }
     }
 
-    private void resizeBatch(Lane lane, int rangeCount, Pull pull) {
-        long shippedRowCount = pull.getShippedBytes() / SHIPPED_BYTES_PER_ROW;
-        long receivedRowCount = pull.getReceivedRowCount() + shippedRowCount;
+    private void resizeBatch(Lane lane, int rangeCount, Tally tally) {
+        long shippedRowCount = tally.shippedBytes() / SHIPPED_BYTES_PER_ROW;
+        long receivedRowCount = tally.receivedRowCount() + shippedRowCount;
         lane.receivedRowCount = receivedRowCount == 0 ? 0 : lane.receivedRowCount + receivedRowCount;
         long targetRowCount = Math.clamp(
                 lane.receivedRowCount / RECEIVED_ROWS_PER_BATCH_ROW, MIN_BATCH_ROW_COUNT, MAX_BATCH_ROW_COUNT);
-        long fittingCount = targetRowCount * rangeCount / Math.max(1, pull.getSourceRowCount() + shippedRowCount);
+        long fittingCount = targetRowCount * rangeCount / Math.max(1, tally.sourceRowCount() + shippedRowCount);
         int maxCount = Math.min(context.settings().transfer().maxRangeCount(), MAX_BATCH_GROWTH * lane.batchRangeCount);
         lane.batchRangeCount = Math.clamp(fittingCount, 1, maxCount);
     }

@@ -143,8 +143,7 @@ public final class RackObservers {
         var request = new Request(entry, checkedDiskIds.contains(observer.diskId()), observer.diskId());
         var endpoint = new Endpoint(observer.address(), shard % observer.shardCount());
         awaitedDiskIds.add(observer.diskId());
-        return context.rpc()
-                .call(endpoint, RECORD_POSITION, request, context.settings().getRoundTimeoutNanos())
+        return context.callPeer(endpoint, RECORD_POSITION, request)
                 .thenCompose(response -> request.hasCheckedDisk() || response.recorded() == null
                         ? CompletableFuture.completedFuture(null)
                         : rollbacks.checkRackObservation(

@@ -194,12 +194,7 @@ final class Round {
                 .mapToLong(row -> report.ids()[row])
                 .toArray();
         var request = new TotalsRequest(response.hlcTime(), replicaIds);
-        return context.rpc()
-                .call(
-                        peer.endpoint,
-                        RoundProtocol.GET_TOTALS,
-                        request,
-                        context.settings().getRoundTimeoutNanos())
+        return context.callPeer(peer.endpoint, RoundProtocol.GET_TOTALS, request)
                 .thenAccept(totals -> {
                     // Only the last group of a page can be short.
                     for (int index = 0; index < groups.size(); index++) {

@@ -22,9 +22,9 @@ final class RoundProtocol {
      * @param isRepairing whether an operator waits for the sender's watermarks, which need the peer's pulls too
      * @param firstReplicaId the start of the page of shared ranges to compare; {@link #NO_REPLICA_ID} for the first
      * @param senderDiskId names the disk whose observed log position is asked for, since the receiver's epoch may have
-     *     another one at the sender's address; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
-     * @param receiverDiskId any other disk refuses the request; {@link ReplicaTable#UNKNOWN_DISK_ID} if omitted
-     * @param minPageRangeCount raises the size of the page above the receiver's choice; 0 if omitted
+     *     another one at the sender's address
+     * @param receiverDiskId any other disk refuses the request
+     * @param minPageRangeCount raises the size of the page above the receiver's choice, or is 0
      */
     record RoundRequest(
             @JsonProperty("seal") long closedTimestamp,
@@ -45,8 +45,7 @@ final class RoundProtocol {
      * @param hasCheckedDisk whether the sender has durably acted on the receiver's observed log position, which may
      *     then be replaced
      * @param restartToken see {@link dev.tutti.replication.convergence.state.RestartTracker}
-     * @param isObservedPositionUnlogged whether the start in observedPosition may not be durable yet. A sender that
-     *     omits it logs the observed log position at its next tick.
+     * @param isObservedPositionUnlogged whether the start in observedPosition may not be durable yet
      */
     record DiskEvidence(
             long incarnation,

@@ -58,9 +58,7 @@ public final class RoundResponder {
 
     /** Returns the sender, which this shard's epoch may have at another address. */
     private @Nullable PeerShard findPeer(Endpoint sender, RoundRequest request) {
-        return request.senderDiskId() == ReplicaTable.UNKNOWN_DISK_ID
-                ? table.getPeer(sender)
-                : table.getPeerByDisk(request.senderDiskId(), sender.shard());
+        return table.getPeerByDisk(request.senderDiskId(), sender.shard());
     }
 
     private RoundResponse createResponse(Endpoint sender, RoundRequest request) {

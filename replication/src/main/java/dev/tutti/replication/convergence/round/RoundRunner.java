@@ -131,19 +131,13 @@ public final class RoundRunner {
                 peer.diskId,
                 table.hasUnstartedBootstrap() ? table.getStepRangeCount() : 0);
         long generation = table.getRestarts().getGeneration();
-        return context.rpc()
-                .call(
-                        peer.endpoint,
-                        RoundProtocol.ROUND,
-                        request,
-                        context.settings().getRoundTimeoutNanos())
-                .thenCompose(response -> {
-                    if (request.asksForRound()) {
-                        peer.recordReturnRoundRequest();
-                    }
-                    return context.callInBackground(
-                            "round page response", () -> handleResponse(peer, firstReplicaId, generation, response));
-                });
+        return context.callPeer(peer.endpoint, RoundProtocol.ROUND, request).thenCompose(response -> {
+            if (request.asksForRound()) {
+                peer.recordReturnRoundRequest();
+            }
+            return context.callInBackground(
+                    "round page response", () -> handleResponse(peer, firstReplicaId, generation, response));
+        });
     }
 
     private CompletableFuture<Void> handleResponse(

@@ -5,10 +5,12 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcException;
+import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.convergence.ConvergenceSettings;
 import dev.tutti.replication.transfer.TransferContext;
 import dev.tutti.replication.transfer.TransferException;
@@ -75,6 +77,11 @@ public record ConvergenceContext(
 
     public RandomGenerator getRandom() {
         return loop().getRandom();
+    }
+
+    /** Calls a peer with the timeout of rounds. */
+    public <Q, R> CompletableFuture<R> callPeer(Endpoint peer, RpcMethod<Q, R> method, Q request) {
+        return rpc().call(peer, method, request, settings.getRoundTimeoutNanos());
     }
 
     /** Returns the result of a step that runs from the loop's background queue, under name. */

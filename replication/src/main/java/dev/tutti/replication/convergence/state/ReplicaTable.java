@@ -29,8 +29,6 @@ import org.slf4j.LoggerFactory;
 
 /** A shard's replicas and peers, kept in step with the metadata. Confined to the shard's event loop. */
 public final class ReplicaTable {
-    /** The value of a disk id that a message omits. */
-    public static final long UNKNOWN_DISK_ID = 0;
 
     private record DiskShard(long diskId, int shard) {}
 
@@ -66,7 +64,8 @@ public final class ReplicaTable {
         this.context = context;
         nodeId = context.cluster().getLocalNodeId();
         NodeInfo localNode = context.getMetadata().getNode(nodeId);
-        diskId = localNode == null ? UNKNOWN_DISK_ID : localNode.diskId();
+        // A node that has left has no replicas, so it sends no round.
+        diskId = localNode == null ? 0 : localNode.diskId();
         this.shardCount = shardCount;
         ranges =
                 Shards.selectRanges(
@@ -94,7 +93,7 @@ public final class ReplicaTable {
 
     /** Returns whether a message for receiverDiskId has reached this disk, and not another one at the same address. */
     public boolean isReceiver(long receiverDiskId) {
-        return receiverDiskId == diskId || receiverDiskId == UNKNOWN_DISK_ID;
+        return receiverDiskId == diskId;
     }
 
     public RestartTracker getRestarts() {
