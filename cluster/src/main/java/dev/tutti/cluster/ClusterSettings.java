@@ -72,7 +72,12 @@ public record ClusterSettings(
     }
 
     /** Returns these settings for one node. An empty seed list means that the node is its own seed. */
-    public ClusterSettings withNode(String newRack, List<String> newSeeds, @Nullable String newReplacedAddress) {
+    public ClusterSettings withNode(
+            String newRack,
+            List<String> newSeeds,
+            @Nullable String newReplacedAddress,
+            boolean newTrustsTimedDiskProofs,
+            OperatorConfirmations newConfirmations) {
         return new ClusterSettings(
                 clusterName,
                 dataCenter,
@@ -84,58 +89,7 @@ public record ClusterSettings(
                 probeInterval,
                 maxClockOffset,
                 maxProtocolVersion,
-                trustsTimedDiskProofs,
-                autoFound,
-                confirmations);
-    }
-
-    public ClusterSettings withTimedDiskProofs(boolean newTrustsTimedDiskProofs) {
-        return new ClusterSettings(
-                clusterName,
-                dataCenter,
-                rack,
-                seeds,
-                replacedAddress,
-                rangeCount,
-                minGraceSeconds,
-                probeInterval,
-                maxClockOffset,
-                maxProtocolVersion,
                 newTrustsTimedDiskProofs,
-                autoFound,
-                confirmations);
-    }
-
-    public ClusterSettings withMaxProtocolVersion(int newMaxProtocolVersion) {
-        return new ClusterSettings(
-                clusterName,
-                dataCenter,
-                rack,
-                seeds,
-                replacedAddress,
-                rangeCount,
-                minGraceSeconds,
-                probeInterval,
-                maxClockOffset,
-                newMaxProtocolVersion,
-                trustsTimedDiskProofs,
-                autoFound,
-                confirmations);
-    }
-
-    public ClusterSettings withConfirmations(OperatorConfirmations newConfirmations) {
-        return new ClusterSettings(
-                clusterName,
-                dataCenter,
-                rack,
-                seeds,
-                replacedAddress,
-                rangeCount,
-                minGraceSeconds,
-                probeInterval,
-                maxClockOffset,
-                maxProtocolVersion,
-                trustsTimedDiskProofs,
                 autoFound,
                 newConfirmations);
     }

@@ -66,7 +66,8 @@ class MembershipTest {
         joiner.getService().setLocalStatus(NodeStatus.SERVING);
         cluster.runForSeconds(30);
 
-        assertThat(observer.getMetadata().getBootstrapTasks(joiner.getId())).isNotEmpty();
+        assertThat(TestMetadata.listBootstrapTasks(observer.getMetadata(), joiner.getId()))
+                .isNotEmpty();
         assertThat(observer.getMetadata().getEpoch()).isEqualTo(admissionEpoch + 1);
     }
 
@@ -84,13 +85,16 @@ class MembershipTest {
 
         cluster.waitUntil(
                 TIMEOUT,
-                () -> !observer.getMetadata().getBootstrapTasks(early.getId()).isEmpty());
-        assertThat(observer.getMetadata().getBootstrapTasks(late.getId())).isEmpty();
+                () -> !TestMetadata.listBootstrapTasks(observer.getMetadata(), early.getId())
+                        .isEmpty());
+        assertThat(TestMetadata.listBootstrapTasks(observer.getMetadata(), late.getId()))
+                .isEmpty();
 
         late.getService().setLocalStatus(NodeStatus.SERVING);
         cluster.waitUntil(
                 Duration.ofSeconds(3),
-                () -> !observer.getMetadata().getBootstrapTasks(late.getId()).isEmpty());
+                () -> !TestMetadata.listBootstrapTasks(observer.getMetadata(), late.getId())
+                        .isEmpty());
     }
 
     @Test

@@ -6,6 +6,7 @@ import dev.tutti.cluster.change.MetadataEditor;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.change.SchemaChange;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
+import dev.tutti.cluster.metadata.BootstrapTask;
 import dev.tutti.cluster.metadata.ClusterIdentity;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.ColumnKind;
@@ -64,7 +65,7 @@ public final class TestMetadata {
     public static RingChange.ReportBootstrapped reportAllBootstraps(ClusterMetadata metadata, int nodeId) {
         return new RingChange.ReportBootstrapped(
                 nodeId,
-                metadata.getBootstrapTasks(nodeId).stream()
+                listBootstrapTasks(metadata, nodeId).stream()
                         .map(task -> new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version()))
                         .toList());
     }
@@ -95,5 +96,14 @@ public final class TestMetadata {
                         new ColumnDefinition("id", ColumnKind.PARTITION_KEY, "int", false),
                         new ColumnDefinition("value", ColumnKind.REGULAR, "text", false)),
                 new TableOptions(60, 0, ""));
+    }
+
+    /** Returns the ranges that the node has yet to report bootstrapped, ascending by keyspace and range. */
+    public static List<BootstrapTask> listBootstrapTasks(ClusterMetadata metadata, int nodeId) {
+        return metadata.getKeyspaces().stream()
+                .flatMap(keyspace -> IntStream.range(0, metadata.getRangeCount())
+                        .filter(range -> keyspace.replicaSets().get(range).needsBootstrap(nodeId))
+                        .mapToObj(range -> metadata.createBootstrapTask(nodeId, keyspace.id(), range)))
+                .toList();
     }
 }

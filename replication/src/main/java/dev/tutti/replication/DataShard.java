@@ -6,7 +6,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
-import dev.tutti.replication.convergence.ConvergenceService;
+import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.hints.HintService;
 import dev.tutti.replication.replica.Replica;
@@ -41,7 +41,7 @@ record DataShard(ShardContext context, Coordinator coordinator) {
         var rpc = new Rpc(loop, shardLoop.transport());
         var metadata = new ShardMetadata(loop, cluster);
         var convergence =
-                new ConvergenceService(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
+                new Convergence(settings.convergence(), loop, rpc, storage, cluster, metadata, scheduler, disk);
         metadata.addListener(convergence::onMetadataChanged);
         var context =
                 new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Runs {@code tutti trust-disk} on one node. It records a possible data loss before that takes effect. Thread-safe. */
-public final class DiskOverride {
+public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mode mode) {
     /** What the operator states. */
     public enum Mode {
         /** The disk is the one with which the node stopped. Nothing that is known to have lost data is overridden. */
@@ -45,17 +45,7 @@ public final class DiskOverride {
 
     private static final String METADATA = "the node's metadata and votes";
 
-    private final ClusterMember cluster;
-    private final List<ShardContext> shards;
-    private final Mode mode;
-
     /** @param shards empty while the node's start waits for an epoch */
-    public DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mode mode) {
-        this.cluster = cluster;
-        this.shards = shards;
-        this.mode = mode;
-    }
-
     public CompletableFuture<OverrideReport> run() {
         return collectFromShards(shard -> shard.storageHealth()
                         .recoverDamagedBlocks()

@@ -28,13 +28,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 
 /** Applies ring changes to a builder's members and bootstrap reports. {@link RingReconciler} derives the placement. */
-final class MembershipEditor {
-
-    private final MetadataBuilder builder;
-
-    MembershipEditor(MetadataBuilder builder) {
-        this.builder = builder;
-    }
+record MembershipEditor(MetadataBuilder builder) {
 
     void apply(RingChange change) {
         switch (change) {

@@ -23,12 +23,7 @@ import org.jspecify.annotations.Nullable;
  * completes the joins and departures that have nothing left to move. No operation has state of its own, so any number
  * may overlap, and cancelling one is just another change.
  */
-final class RingReconciler {
-    private final MetadataBuilder builder;
-
-    RingReconciler(MetadataBuilder builder) {
-        this.builder = builder;
-    }
+record RingReconciler(MetadataBuilder builder) {
 
     /** @param plannedRing the result of planning this epoch, or null if it is not known */
     void reconcile(@Nullable RangeTable<int[]> plannedRing) {

@@ -14,14 +14,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies role changes to a builder. */
-final class RoleEditor {
+record RoleEditor(MetadataBuilder builder) {
     private static final int MAX_ROLE_COUNT = 1024;
-
-    private final MetadataBuilder builder;
-
-    RoleEditor(MetadataBuilder builder) {
-        this.builder = builder;
-    }
 
     void apply(RoleChange change) {
         Role previous = builder.roles.get(change.role());

@@ -30,18 +30,12 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Applies schema changes to a builder. */
-final class SchemaEditor {
+record SchemaEditor(MetadataBuilder builder) {
     private static final int MAX_KEYSPACE_COUNT = 64;
     private static final int MAX_TABLE_COUNT = 1024;
     private static final int MAX_COLUMN_COUNT = 1024;
     private static final int MAX_RECENT_TRUNCATION_COUNT = 256;
     private static final long RECENT_TRUNCATION_MICROS = TimeUnit.MINUTES.toMicros(10);
-
-    private final MetadataBuilder builder;
-
-    SchemaEditor(MetadataBuilder builder) {
-        this.builder = builder;
-    }
 
     void apply(SchemaChange change) {
         switch (change) {

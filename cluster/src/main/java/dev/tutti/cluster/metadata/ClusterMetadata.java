@@ -239,19 +239,6 @@ public final class ClusterMetadata {
                 .sum();
     }
 
-    /** Returns the ranges that the node has yet to report bootstrapped, ascending by keyspace and range. */
-    public List<BootstrapTask> getBootstrapTasks(int nodeId) {
-        var tasks = new ArrayList<BootstrapTask>();
-        for (KeyspaceMetadata keyspace : getKeyspaces()) {
-            for (int range = 0; range < getRangeCount(); range++) {
-                if (keyspace.replicaSets().get(range).needsBootstrap(nodeId)) {
-                    tasks.add(createBootstrapTask(nodeId, keyspace.id(), range));
-                }
-            }
-        }
-        return tasks;
-    }
-
     /** Returns what the node must pull before it reports the range bootstrapped. */
     public BootstrapTask createBootstrapTask(int nodeId, int keyspaceId, int range) {
         ReplicaSet replicas = getReplicaSet(keyspaceId, range);

@@ -36,33 +36,11 @@ public record NodeInfo(
     }
 
     public NodeInfo withProcess(String newAddress, int newShardCount, int newProtocolVersion) {
-        return new NodeInfo(
-                id,
-                hostId,
-                newAddress,
-                rack,
-                newShardCount,
-                state,
-                diskId,
-                incarnationEpoch,
-                isReplacement,
-                newProtocolVersion,
-                isMoveCancelled);
+        return copyWith(newAddress, rack, newShardCount, state, newProtocolVersion, isMoveCancelled);
     }
 
     public NodeInfo withRack(String newRack) {
-        return new NodeInfo(
-                id,
-                hostId,
-                address,
-                newRack,
-                shardCount,
-                state,
-                diskId,
-                incarnationEpoch,
-                isReplacement,
-                protocolVersion,
-                isMoveCancelled);
+        return copyWith(address, newRack, shardCount, state, protocolVersion, isMoveCancelled);
     }
 
     public NodeInfo withState(NodeState newState) {
@@ -70,18 +48,23 @@ public record NodeInfo(
     }
 
     public NodeInfo withState(NodeState newState, boolean isCancellation) {
+        return copyWith(address, rack, shardCount, newState, protocolVersion, isCancellation);
+    }
+
+    private NodeInfo copyWith(
+            String address, String rack, int shardCount, NodeState state, int version, boolean isCancelled) {
         return new NodeInfo(
                 id,
                 hostId,
                 address,
                 rack,
                 shardCount,
-                newState,
+                state,
                 diskId,
                 incarnationEpoch,
                 isReplacement,
-                protocolVersion,
-                isCancellation);
+                version,
+                isCancelled);
     }
 
     /** Returns the lowest version among nodes, or zero if there is none. */

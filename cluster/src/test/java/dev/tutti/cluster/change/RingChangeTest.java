@@ -78,7 +78,7 @@ class RingChangeTest {
 
     @Test
     void cutsOverRangeByRangeAsJoinerReports() {
-        BootstrapTask task = joining.getBootstrapTasks(JOINER_ID).getFirst();
+        BootstrapTask task = TestMetadata.listBootstrapTasks(joining, JOINER_ID).getFirst();
         assertThat(task.sources())
                 .isEqualTo(stable.getReplicaSet(1, task.range()).current());
         assertThat(task.departingSources()).hasSize(1);
@@ -105,7 +105,8 @@ class RingChangeTest {
         ClusterMetadata metadata =
                 apply(joining, new RingChange.Replace(JOINER_ID, replacement), reportAllBootstraps(joining, JOINER_ID));
 
-        assertThat(metadata.getBootstrapTasks(JOINER_ID)).hasSameSizeAs(joining.getBootstrapTasks(JOINER_ID));
+        assertThat(TestMetadata.listBootstrapTasks(metadata, JOINER_ID))
+                .hasSameSizeAs(TestMetadata.listBootstrapTasks(joining, JOINER_ID));
         assertThat(metadata.getEndpoint(JOINER_ID, 7).shard()).isEqualTo(3);
     }
 
@@ -158,7 +159,7 @@ class RingChangeTest {
 
     @Test
     void repeatedCancellationHasNoEffectAfterReplacement() {
-        BootstrapTask task = joining.getBootstrapTasks(JOINER_ID).getFirst();
+        BootstrapTask task = TestMetadata.listBootstrapTasks(joining, JOINER_ID).getFirst();
         var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
         ClusterMetadata moved = apply(joining, new RingChange.ReportBootstrapped(JOINER_ID, List.of(bootstrap)));
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(JOINER_ID));
@@ -176,10 +177,12 @@ class RingChangeTest {
         ClusterMetadata leaving = apply(stable, new RingChange.Decommission(1));
         int successorId = leaving.getNodes().stream()
                 .map(NodeInfo::id)
-                .filter(nodeId -> !leaving.getBootstrapTasks(nodeId).isEmpty())
+                .filter(nodeId ->
+                        !TestMetadata.listBootstrapTasks(leaving, nodeId).isEmpty())
                 .findFirst()
                 .orElseThrow();
-        BootstrapTask task = leaving.getBootstrapTasks(successorId).getFirst();
+        BootstrapTask task =
+                TestMetadata.listBootstrapTasks(leaving, successorId).getFirst();
         var bootstrap = new RingChange.BootstrappedRange(task.keyspaceId(), task.range(), task.version());
         ClusterMetadata moved = apply(leaving, new RingChange.ReportBootstrapped(successorId, List.of(bootstrap)));
         ClusterMetadata cancelled = apply(moved, new RingChange.CancelMove(1));
@@ -201,7 +204,7 @@ class RingChangeTest {
         for (int leavingId = 7; leavingId <= 12; leavingId++) {
             metadata = apply(metadata, new RingChange.Decommission(leavingId));
             for (int nodeId = 1; nodeId <= 6; nodeId++) {
-                for (BootstrapTask task : metadata.getBootstrapTasks(nodeId)) {
+                for (BootstrapTask task : TestMetadata.listBootstrapTasks(metadata, nodeId)) {
                     startedBootstraps.add(List.of(nodeId, task.range()));
                 }
             }
@@ -214,7 +217,7 @@ class RingChangeTest {
     void removedNodeIsNoSourceAndItsIdIsNeverReused() {
         ClusterMetadata removing = applyWithDownNodes(stable, List.of(6), new RingChange.RemoveNode(6));
 
-        assertThat(removing.getBootstrapTasks(3)).isNotEmpty().allSatisfy(task -> {
+        assertThat(TestMetadata.listBootstrapTasks(removing, 3)).isNotEmpty().allSatisfy(task -> {
             assertThat(task.sources()).hasSize(2).doesNotContain(6);
             assertThat(task.departingSources()).isEmpty();
         });
@@ -228,7 +231,7 @@ class RingChangeTest {
         ClusterMetadata shrinking = apply(stable, new SchemaChange.AlterKeyspace("music", createReplication(1)));
 
         assertThat(shrinking.countRanges(ReplicaSet::isMoving)).isEqualTo(16);
-        assertThat(shrinking.getBootstrapTasks(1)).isNotEmpty().allMatch(BootstrapTask::isRetained);
+        assertThat(TestMetadata.listBootstrapTasks(shrinking, 1)).isNotEmpty().allMatch(BootstrapTask::isRetained);
         assertThat(completeMoves(shrinking).getReplicaSet(1, 0).members()).hasSize(1);
     }
 

@@ -27,55 +27,30 @@ public record RangeScanCommand(
         long nowSeconds,
         long unselectedColumnMask,
         int reservedBytes) {
-    /** Selects all columns, and reserves nothing. */
-    public RangeScanCommand(
-            int tableId,
-            long firstToken,
-            long lastToken,
-            @Nullable PartitionKey afterKey,
-            int rowLimit,
-            int partitionRowLimit,
-            long nowSeconds) {
-        this(
-                tableId,
-                firstToken,
-                lastToken,
-                afterKey,
-                rowLimit,
-                partitionRowLimit,
-                nowSeconds,
-                0,
-                ReadCommand.UNLIMITED_BYTES);
-    }
 
     /** Returns the command that lists the partitions above key. */
     public RangeScanCommand resumeAfter(PartitionKey key) {
-        return withExtent(key.token(), key, rowLimit, reservedBytes);
+        return copyWith(key.token(), key, rowLimit, nowSeconds, reservedBytes);
     }
 
     public RangeScanCommand withNowSeconds(long newNowSeconds) {
-        return new RangeScanCommand(
-                tableId,
-                firstToken,
-                lastToken,
-                afterKey,
-                rowLimit,
-                partitionRowLimit,
-                newNowSeconds,
-                unselectedColumnMask,
-                reservedBytes);
+        return copyWith(firstToken, afterKey, rowLimit, newNowSeconds, reservedBytes);
     }
 
     public RangeScanCommand withRowLimit(int newRowLimit) {
-        return withExtent(firstToken, afterKey, newRowLimit, reservedBytes);
+        return copyWith(firstToken, afterKey, newRowLimit, nowSeconds, reservedBytes);
     }
 
     public RangeScanCommand withReservedBytes(int newReservedBytes) {
-        return withExtent(firstToken, afterKey, rowLimit, newReservedBytes);
+        return copyWith(firstToken, afterKey, rowLimit, nowSeconds, newReservedBytes);
     }
 
-    private RangeScanCommand withExtent(
-            long newFirstToken, @Nullable PartitionKey newAfterKey, int newRowLimit, int newReservedBytes) {
+    private RangeScanCommand copyWith(
+            long newFirstToken,
+            @Nullable PartitionKey newAfterKey,
+            int newRowLimit,
+            long newNowSeconds,
+            int newReservedBytes) {
         return new RangeScanCommand(
                 tableId,
                 newFirstToken,
@@ -83,7 +58,7 @@ public record RangeScanCommand(
                 newAfterKey,
                 newRowLimit,
                 partitionRowLimit,
-                nowSeconds,
+                newNowSeconds,
                 unselectedColumnMask,
                 newReservedBytes);
     }

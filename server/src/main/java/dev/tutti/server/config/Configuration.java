@@ -84,10 +84,12 @@ public record Configuration(
             SettingsBinder binder, Map<String, String> values, NodeOptions node, HeapDivision memory) {
         ClusterSettings cluster = binder.bind(
                 "cluster.",
-                ClusterSettings.DEFAULT
-                        .withNode(node.rack(), node.seeds(), node.findReplacedAddress())
-                        .withTimedDiskProofs(node.trustTimedDiskProofs())
-                        .withConfirmations(new OperatorConfirmations(node.nodeIsStopped(), node.acceptDataLoss())),
+                ClusterSettings.DEFAULT.withNode(
+                        node.rack(),
+                        node.seeds(),
+                        node.findReplacedAddress(),
+                        node.trustTimedDiskProofs(),
+                        new OperatorConfirmations(node.nodeIsStopped(), node.acceptDataLoss())),
                 "confirmations",
                 "rack",
                 "seeds",

@@ -25,17 +25,45 @@ public record ClusterLayout(
     }
 
     public ClusterLayout withTimedDiskProofs() {
-        return withSettings(settings.cluster().withTimedDiskProofs(true), settings.convergence());
+        return withClusterOptions(
+                settings.cluster().maxProtocolVersion(),
+                true,
+                settings.cluster().confirmations());
     }
 
     /** Makes every replacement pass {@code --accept-data-loss}. */
     public ClusterLayout withAcceptedDataLoss() {
-        return withSettings(
-                settings.cluster().withConfirmations(new OperatorConfirmations(true, true)), settings.convergence());
+        return withClusterOptions(
+                settings.cluster().maxProtocolVersion(),
+                settings.cluster().trustsTimedDiskProofs(),
+                new OperatorConfirmations(true, true));
     }
 
     public ClusterLayout withMaxProtocolVersion(int version) {
-        return withSettings(settings.cluster().withMaxProtocolVersion(version), settings.convergence());
+        return withClusterOptions(
+                version,
+                settings.cluster().trustsTimedDiskProofs(),
+                settings.cluster().confirmations());
+    }
+
+    private ClusterLayout withClusterOptions(
+            int maxProtocolVersion, boolean trustsTimedDiskProofs, OperatorConfirmations confirmations) {
+        ClusterSettings old = settings.cluster();
+        var cluster = new ClusterSettings(
+                old.clusterName(),
+                old.dataCenter(),
+                old.rack(),
+                old.seeds(),
+                old.replacedAddress(),
+                old.rangeCount(),
+                old.minGraceSeconds(),
+                old.probeInterval(),
+                old.maxClockOffset(),
+                maxProtocolVersion,
+                trustsTimedDiskProofs,
+                old.autoFound(),
+                confirmations);
+        return withSettings(cluster, settings.convergence());
     }
 
     private ClusterLayout withSettings(ClusterSettings cluster, ConvergenceSettings convergence) {

@@ -264,7 +264,13 @@ public final class SimulatedCluster {
         List<String> seeds = seedNodes.stream().map(SimulatedNode::getAddress).toList();
         NodeSettings settings = layout.settings();
         return new NodeSettings(
-                settings.cluster().withNode(node.getRack(), seeds, replacedAddress),
+                settings.cluster()
+                        .withNode(
+                                node.getRack(),
+                                seeds,
+                                replacedAddress,
+                                settings.cluster().trustsTimedDiskProofs(),
+                                settings.cluster().confirmations()),
                 settings.storageByRangeCount(),
                 settings.convergence(),
                 settings.request());

@@ -227,7 +227,15 @@ public final class Client {
         Supplier<Span> span = beginReadSpan(consistency);
         return listPages(
                         time -> new RangeScanCommand(
-                                tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, pageSize, pageSize, time.getSeconds()),
+                                tableId,
+                                Long.MIN_VALUE,
+                                Long.MAX_VALUE,
+                                null,
+                                pageSize,
+                                pageSize,
+                                time.getSeconds(),
+                                0,
+                                ReadCommand.UNLIMITED_BYTES),
                         consistency,
                         new ArrayList<>())
                 .thenApply(keys -> {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.PartitionPage;
@@ -30,8 +31,8 @@ class RangeScanTest {
     private final List<PartitionKey> keys =
             IntStream.range(0, 40).mapToObj(scenario::createKey).sorted().toList();
     private final int tableId = keys.getFirst().tableId();
-    private final RangeScanCommand listAll =
-            new RangeScanCommand(tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10, 10, 0);
+    private final RangeScanCommand listAll = new RangeScanCommand(
+            tableId, Long.MIN_VALUE, Long.MAX_VALUE, null, 10, 10, 0, 0, ReadCommand.UNLIMITED_BYTES);
 
     @Test
     void listsEveryKeyOnceWhenEachIsOnOneReplica() {
@@ -130,7 +131,8 @@ class RangeScanTest {
             long firstToken, long lastToken, @Nullable PartitionKey afterKey, List<PartitionKey> expected) {
         for (int limit : PAGE_LIMITS) {
             var listedKeys = new ArrayList<PartitionKey>();
-            for (var command = new RangeScanCommand(tableId, firstToken, lastToken, afterKey, limit, limit, 0);
+            for (var command = new RangeScanCommand(
+                            tableId, firstToken, lastToken, afterKey, limit, limit, 0, 0, ReadCommand.UNLIMITED_BYTES);
                     command != null; ) {
                 var page = (PartitionPage) requestPage(command);
                 command = page.next();
