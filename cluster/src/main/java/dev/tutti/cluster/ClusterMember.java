@@ -61,7 +61,6 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     private final StartKind startKind;
     private final boolean isNewDisk;
     private final LivenessTable livenessTable = new LivenessTable();
-    private final TimeService time;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
     private final SchemaChangeCoordinator schemaChanges;
@@ -94,24 +93,26 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         localNode = startup.localNode();
         startKind = startup.startKind();
         isNewDisk = startup.isNewDisk();
+        var time = new TimeService(loop.getClock(), settings.maxClockOffset());
         context = new MemberContext(
                 loop,
                 rpc,
                 startup.log(),
                 new AddressBook(loop.getClock()),
+                livenessTable,
+                time,
                 localNode.id(),
                 settings.probeInterval().toNanos());
-        time = new TimeService(loop.getClock(), settings.maxClockOffset());
         fetcher = new EpochFetcher(context);
         lease = new MetadataLease(context, fetcher, marker);
-        broadcaster = new EpochBroadcaster(context, fetcher, lease, livenessTable::isAlive);
-        gossiper = new Gossiper(context, fetcher, lease, livenessTable, time);
+        broadcaster = new EpochBroadcaster(context, fetcher, lease);
+        gossiper = new Gossiper(context, fetcher, lease, livenessTable);
         time.getClusterClock()
                 .setPauseListener(() -> loop.execute(() -> {
                     lease.expire();
                     gossiper.pingNeighbours();
                 }));
-        proposer = new Proposer(context, fetcher, broadcaster, livenessTable, time);
+        proposer = new Proposer(context, fetcher, broadcaster);
         soleAcceptorGuard = new SoleAcceptorGuard(
                 context,
                 fetcher,
@@ -125,17 +126,16 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 new VoteStore(startup.voteFile(), startup.storedVote(), marker),
                 soleAcceptorGuard,
                 startup.isNewDisk(),
-                settings.trustsTimedDiskProofs(),
-                livenessTable::isAlive);
+                settings.trustsTimedDiskProofs());
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
         schemaChanges =
                 new SchemaChangeCoordinator(context, proposer, broadcaster, lease, livenessTable::isAlive, time);
-        bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher, livenessTable);
+        bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher);
         dataLosses = new DataLossRecorder(context, dataLossFile);
-        removals = new RemovalGuard(context, livenessTable, proposer, dataLosses, localNode.diskId());
-        maintenance = new AcceptorMaintenance(context, proposer, livenessTable);
-        recovery = new MetadataRecovery(context, broadcaster, livenessTable, soleAcceptorGuard, dataLosses);
+        removals = new RemovalGuard(context, proposer, dataLosses, localNode.diskId());
+        maintenance = new AcceptorMaintenance(context, proposer);
+        recovery = new MetadataRecovery(context, broadcaster, soleAcceptorGuard, dataLosses);
         Consumer<ClusterMetadata> addressCheck = metadata -> {
             NodeInfo recorded = metadata.getNodeByDiskId(startup.candidate().diskId());
             if (recorded != null
@@ -251,10 +251,10 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
     }
 
     private CompletableFuture<ClusterMember> startProtocols(StartupListener listener) {
-        AdmissionService.register(context, proposer, acceptor, soleAcceptorGuard, removals, broadcaster);
-        MemberReporter.start(context, proposer, removals, dataLosses);
-        Activator.start(context, proposer, livenessTable);
-        DepartureCompleter.start(context, proposer);
+        new AdmissionService(context, proposer, acceptor, soleAcceptorGuard, removals, broadcaster).start();
+        new MemberReporter(context, proposer, removals, dataLosses).runCheck();
+        new Activator(context, proposer).start();
+        new DepartureCompleter(context, proposer).start();
         schemaChanges.start(!isNewDisk || localNode.isReplacement());
         context.log().addListener(this::handleMetadata);
         livenessTable.addStatusListener((nodeId, status) -> {
@@ -279,18 +279,18 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     private void stopIfRelocated(ClusterMetadata metadata) {
         if (relocator.isOutdated(metadata)) {
+            NodeInfo recorded = metadata.requireNode(localNode.id());
             // No copy can run at this address, so an earlier start of this directory proposed the epoch.
-            boolean isResolvedByRestart = metadata.requireNode(localNode.id())
-                    .address()
-                    .equals(context.rpc().getLocalEndpoint().address());
+            boolean isResolvedByRestart =
+                    recorded.address().equals(context.rpc().getLocalEndpoint().address());
             termination.completeExceptionally(new MembershipException(
                     "epoch=" + metadata.getEpoch()
                             + " records that this node's data directory has started at address="
-                            + metadata.requireNode(localNode.id()).address()
+                            + recorded.address()
                             + " with shards="
-                            + metadata.requireNode(localNode.id()).shardCount()
+                            + recorded.shardCount()
                             + " and protocol version "
-                            + metadata.requireNode(localNode.id()).protocolVersion()
+                            + recorded.protocolVersion()
                             + " in another process"
                             + (isResolvedByRestart
                                     ? ""
@@ -338,7 +338,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
 
     @Override
     public TimeService getTimeService() {
-        return time;
+        return context.time();
     }
 
     @Override

@@ -2,7 +2,6 @@ package dev.tutti.cluster.admission;
 
 import dev.tutti.cluster.NodeStatus;
 import dev.tutti.cluster.change.RingChange;
-import dev.tutti.cluster.gossip.LivenessTable;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
@@ -27,7 +26,6 @@ public final class Activator {
 
     private final MemberContext context;
     private final Proposer proposer;
-    private final LivenessTable livenessTable;
     private boolean isChecking;
     private int servingCount;
     private int deferralCount;
@@ -35,16 +33,14 @@ public final class Activator {
     /** The consecutive checks that found nodes to activate. */
     private int readyCount;
 
-    private Activator(MemberContext context, Proposer proposer, LivenessTable livenessTable) {
+    public Activator(MemberContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
-        this.livenessTable = livenessTable;
     }
 
-    public static void start(MemberContext context, Proposer proposer, LivenessTable livenessTable) {
-        var activator = new Activator(context, proposer, livenessTable);
-        context.log().addListener(_ -> activator.maybeScheduleCheck());
-        activator.maybeScheduleCheck();
+    public void start() {
+        context.log().addListener(_ -> maybeScheduleCheck());
+        maybeScheduleCheck();
     }
 
     private void maybeScheduleCheck() {
@@ -74,7 +70,7 @@ public final class Activator {
 
     private long countPrecedingAcceptors() {
         return context.getMetadata().getAcceptorIds().stream()
-                .filter(id -> id < context.localNodeId() && livenessTable.getNodeStatus(id) != NodeStatus.DOWN)
+                .filter(id -> id < context.localNodeId() && context.liveness().getNodeStatus(id) != NodeStatus.DOWN)
                 .count();
     }
 
@@ -85,7 +81,8 @@ public final class Activator {
 
     private List<Integer> findAdmittedIds(NodeStatus status) {
         return context.getMetadata().getNodes().stream()
-                .filter(node -> node.state() == NodeState.ADMITTED && livenessTable.getNodeStatus(node.id()) == status)
+                .filter(node ->
+                        node.state() == NodeState.ADMITTED && context.liveness().getNodeStatus(node.id()) == status)
                 .map(NodeInfo::id)
                 .toList();
     }

@@ -15,15 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * dev.tutti.cluster.paxos.SoleAcceptorGuard} and journal/design/sole-acceptor-growth.md. The futures fail with {@link
  * ChangeFailedException}. Confined to the control loop.
  */
-final class AdmissionBarrier {
-    private final MemberContext context;
-    private final EpochBroadcaster broadcaster;
-
-    AdmissionBarrier(MemberContext context, EpochBroadcaster broadcaster) {
-        this.context = context;
-        this.broadcaster = broadcaster;
-    }
-
+record AdmissionBarrier(MemberContext context, EpochBroadcaster broadcaster) {
     /** Precedes a join, which could otherwise make acceptors of a node that is down and of one that waits for it. */
     CompletableFuture<Void> requireReachablePeer() {
         ClusterMetadata metadata = context.getMetadata();

@@ -38,7 +38,7 @@ public final class AdmissionService {
     private final AdmissionBarrier barrier;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    private AdmissionService(
+    public AdmissionService(
             MemberContext context,
             Proposer proposer,
             Acceptor acceptor,
@@ -53,15 +53,8 @@ public final class AdmissionService {
         barrier = new AdmissionBarrier(context, broadcaster);
     }
 
-    public static void register(
-            MemberContext context,
-            Proposer proposer,
-            Acceptor acceptor,
-            SoleAcceptorGuard guard,
-            RemovalGuard removals,
-            EpochBroadcaster broadcaster) {
-        var service = new AdmissionService(context, proposer, acceptor, guard, removals, broadcaster);
-        AdmissionProtocol.registerAdmission(context.rpc(), (_, request) -> service.handleRequest(request));
+    public void start() {
+        AdmissionProtocol.registerAdmission(context.rpc(), (_, request) -> handleRequest(request));
     }
 
     private CompletableFuture<AdmissionResponse> handleRequest(AdmissionRequest request) {

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.admission;
 
-import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.RingChange.ReportBootstrapped;
 import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
@@ -30,14 +29,12 @@ public final class BootstrapReportBatcher {
     private final MemberContext context;
     private final Proposer proposer;
     private final EpochFetcher fetcher;
-    private final Liveness liveness;
     private CompletableFuture<Void> batchDelay = CompletableFuture.completedFuture(null);
 
-    public BootstrapReportBatcher(MemberContext context, Proposer proposer, EpochFetcher fetcher, Liveness liveness) {
+    public BootstrapReportBatcher(MemberContext context, Proposer proposer, EpochFetcher fetcher) {
         this.context = context;
         this.proposer = proposer;
         this.fetcher = fetcher;
-        this.liveness = liveness;
         context.register(FORWARD, (_, request) -> proposeWithBatch(request.report()));
     }
 
@@ -45,7 +42,7 @@ public final class BootstrapReportBatcher {
     public CompletableFuture<ClusterMetadata> submitReport(ReportBootstrapped report) {
         ClusterMetadata metadata = context.getMetadata();
         Endpoint collector = metadata.getAcceptorIds().stream()
-                .filter(liveness::isAlive)
+                .filter(context::isAlive)
                 .findFirst()
                 .map(metadata::getControlEndpoint)
                 .orElse(context.rpc().getLocalEndpoint());

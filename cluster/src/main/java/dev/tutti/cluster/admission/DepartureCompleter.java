@@ -17,15 +17,14 @@ public final class DepartureCompleter {
     private final Proposer proposer;
     private boolean isChecking;
 
-    private DepartureCompleter(MemberContext context, Proposer proposer) {
+    public DepartureCompleter(MemberContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
     }
 
-    public static void start(MemberContext context, Proposer proposer) {
-        var completer = new DepartureCompleter(context, proposer);
-        context.log().addListener(_ -> completer.maybeScheduleCheck());
-        completer.maybeScheduleCheck();
+    public void start() {
+        context.log().addListener(_ -> maybeScheduleCheck());
+        maybeScheduleCheck();
     }
 
     private void maybeScheduleCheck() {

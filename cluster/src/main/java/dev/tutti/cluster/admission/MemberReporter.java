@@ -17,30 +17,13 @@ import java.util.concurrent.CompletableFuture;
  * Proposes what only this member knows and {@link MemberHistory} lacks: its certificate, the end of its rebuild as a
  * replacement, and the data loss accepted through it. Confined to the control loop.
  */
-public final class MemberReporter {
+public record MemberReporter(
+        MemberContext context, Proposer proposer, RemovalGuard removals, DataLossRecorder dataLosses) {
     /** All members have a certificate to report after a founding, an upgrade or a renewal, and would compete. */
     private static final double MAX_DELAY_INTERVALS_PER_MEMBER = 0.1;
 
-    private final MemberContext context;
-    private final Proposer proposer;
-    private final RemovalGuard removals;
-    private final DataLossRecorder dataLosses;
-
-    private MemberReporter(
-            MemberContext context, Proposer proposer, RemovalGuard removals, DataLossRecorder dataLosses) {
-        this.context = context;
-        this.proposer = proposer;
-        this.removals = removals;
-        this.dataLosses = dataLosses;
-    }
-
-    public static void start(
-            MemberContext context, Proposer proposer, RemovalGuard removals, DataLossRecorder dataLosses) {
-        new MemberReporter(context, proposer, removals, dataLosses).runCheck();
-    }
-
-    /** A report that fails is repeated by the next check. */
-    private void runCheck() {
+    /** Checks now, and then once per interval. A report that fails is repeated by the next check. */
+    public void runCheck() {
         var _ = listReports()
                 .thenCompose(this::proposeReports)
                 .whenCompleteAsync(

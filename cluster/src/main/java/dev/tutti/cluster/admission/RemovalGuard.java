@@ -1,6 +1,5 @@
 package dev.tutti.cluster.admission;
 
-import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.admission.HolderSurvey.Risk;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.ChangeFailedException.Reason;
@@ -59,7 +58,6 @@ public final class RemovalGuard {
             new RpcMethod<>("cluster.heldRanges", Query.class, Report.class);
 
     private final MemberContext context;
-    private final Liveness liveness;
     private final Proposer proposer;
     private final DataLossRecorder dataLosses;
 
@@ -69,14 +67,8 @@ public final class RemovalGuard {
     /** Null until the shards run. */
     private @Nullable Supplier<CompletableFuture<List<HeldRanges>>> heldRangeSource;
 
-    public RemovalGuard(
-            MemberContext context,
-            Liveness liveness,
-            Proposer proposer,
-            DataLossRecorder dataLosses,
-            long localDiskId) {
+    public RemovalGuard(MemberContext context, Proposer proposer, DataLossRecorder dataLosses, long localDiskId) {
         this.context = context;
-        this.liveness = liveness;
         this.proposer = proposer;
         this.dataLosses = dataLosses;
         context.register(LIST_HELD_RANGES, (_, query) -> {
@@ -129,7 +121,7 @@ public final class RemovalGuard {
                 .filter(replicas -> replicas.isCurrent(nodeId))
                 .flatMap(replicas -> Arrays.stream(replicas.current()).boxed())
                 .distinct()
-                .filter(peerId -> peerId != nodeId && liveness.isAlive(peerId))
+                .filter(peerId -> peerId != nodeId && context.isAlive(peerId))
                 .map(peerId ->
                         queryNode(metadata, peerId).thenAccept(report -> reportsByNodeId.put(peerId, report.held())))
                 .toList();
@@ -139,12 +131,7 @@ public final class RemovalGuard {
     private CompletableFuture<Report> queryNode(ClusterMetadata metadata, int nodeId) {
         var query =
                 new Query(context.getClusterId(), metadata.requireNode(nodeId).diskId());
-        return context.rpc()
-                .call(
-                        context.getControlEndpoint(metadata, nodeId),
-                        LIST_HELD_RANGES,
-                        query,
-                        context.toNanos(QUERY_TIMEOUT_INTERVALS))
+        return context.callMember(metadata, nodeId, LIST_HELD_RANGES, query, context.toNanos(QUERY_TIMEOUT_INTERVALS))
                 .exceptionally(_ -> new Report(List.of()));
     }
 
@@ -184,7 +171,7 @@ public final class RemovalGuard {
         NodeInfo node = metadata.getNode(survey.nodeId());
         return node == null
                         || node.state() == NodeState.REMOVING
-                        || (!survey.isReplacement() && liveness.isAlive(node.id()))
+                        || (!survey.isReplacement() && context.isAlive(node.id()))
                 ? Optional.empty()
                 : survey.findRisk(metadata, lostNodeIds);
     }
@@ -192,7 +179,8 @@ public final class RemovalGuard {
     /** Precedes the proposal, whose outcome may stay unknown. A change that its editor rejects leaves no warning. */
     private CompletableFuture<?> recordLoss(RingChange change, HolderSurvey survey, Risk risk) {
         ClusterMetadata metadata = context.getMetadata();
-        new MetadataEditor(metadata, metadata.getEpoch() + 1, 0, 0, liveness.getDownNodeIds()).applyChange(change);
+        List<Integer> downNodeIds = context.liveness().getDownNodeIds();
+        new MetadataEditor(metadata, metadata.getEpoch() + 1, 0, 0, downNodeIds).applyChange(change);
         return dataLosses.recordLoss(
                 survey.isReplacement() ? "tutti node --replace" : "tutti remove-node",
                 metadata.requireNode(survey.nodeId()).address(),

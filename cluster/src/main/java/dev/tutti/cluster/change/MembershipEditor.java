@@ -29,7 +29,6 @@ import java.util.function.Predicate;
 
 /** Applies ring changes to a builder's members and bootstrap reports. {@link RingReconciler} derives the placement. */
 record MembershipEditor(MetadataBuilder builder) {
-
     void apply(RingChange change) {
         switch (change) {
             case RingChange.Join(var candidate) -> joinNode(candidate);

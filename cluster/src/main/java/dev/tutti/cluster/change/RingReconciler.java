@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * may overlap, and cancelling one is just another change.
  */
 record RingReconciler(MetadataBuilder builder) {
-
     /** @param plannedRing the result of planning this epoch, or null if it is not known */
     void reconcile(@Nullable RangeTable<int[]> plannedRing) {
         if (plannedRing == null) {

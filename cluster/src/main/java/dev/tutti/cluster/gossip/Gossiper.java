@@ -8,7 +8,6 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Futures;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +31,6 @@ public final class Gossiper {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final LivenessTable livenessTable;
-    private final TimeService time;
     private final RumorTable table;
     private final RumorExchange exchange;
     private final Set<Integer> indirectlyProbedIds = new HashSet<>();
@@ -43,19 +41,13 @@ public final class Gossiper {
     /** Rises while helpers do not answer either, which suggests that this node is the slow one. Stretches timeouts. */
     private int localHealthPenalty;
 
-    public Gossiper(
-            MemberContext context,
-            EpochFetcher fetcher,
-            MetadataLease lease,
-            LivenessTable livenessTable,
-            TimeService time) {
+    public Gossiper(MemberContext context, EpochFetcher fetcher, MetadataLease lease, LivenessTable livenessTable) {
         this.context = context;
         this.fetcher = fetcher;
         this.livenessTable = livenessTable;
-        this.time = time;
         overlay = new Overlay(List.of(), context.localNodeId());
         table = new RumorTable(context.localNodeId(), this::handleRumorChange);
-        exchange = new RumorExchange(context, fetcher, lease, table, time);
+        exchange = new RumorExchange(context, fetcher, lease, table);
     }
 
     /** Completes once the neighbours that answer promptly have supplied their rumors, clocks and epochs. */
@@ -66,7 +58,7 @@ public final class Gossiper {
         context.log().addListener(this::handleMetadata);
         handleMetadata(context.getMetadata());
         table.announce(NodeStatus.STARTING);
-        time.expectTicks(context.intervalNanos());
+        context.time().expectTicks(context.intervalNanos());
         context.loop().scheduleRepeatedly(context.intervalNanos(), this::tick);
         ClusterMetadata metadata = context.getMetadata();
         return Futures.collect(neighbours.getAllIds().stream()
@@ -95,7 +87,7 @@ public final class Gossiper {
     private void handleMetadata(ClusterMetadata metadata) {
         overlay = new Overlay(metadata.getNodes(), context.localNodeId());
         table.removeNodes(metadata::isNodeRemoved);
-        time.setOnlyMember(metadata.getNodes().size() == 1);
+        context.time().setOnlyMember(metadata.getNodes().size() == 1);
         for (int nodeId = 1; nodeId < metadata.getCheckpoint().topology().nextNodeId(); nodeId++) {
             handleRumorChange(nodeId);
         }
@@ -116,11 +108,12 @@ public final class Gossiper {
         table.tick();
         // The sample of a former neighbour is never renewed, so it would confirm a drifting clock indefinitely.
         List<Integer> neighbourIds = neighbours.getAllIds();
-        time.tick(
-                context.intervalNanos(),
-                nodeId -> !livenessTable.isAlive(nodeId) || !neighbourIds.contains(nodeId),
-                2 * livenessTable.getDownNodeIds().size()
-                        < context.getMetadata().getNodes().size());
+        context.time()
+                .tick(
+                        context.intervalNanos(),
+                        nodeId -> !livenessTable.isAlive(nodeId) || !neighbourIds.contains(nodeId),
+                        2 * livenessTable.getDownNodeIds().size()
+                                < context.getMetadata().getNodes().size());
         neighbours.probedIds().forEach(this::contactNeighbour);
         List<Integer> otherIds = neighbours.otherIds();
         // A seed that has lost its disk must notice this cluster before an operator founds a second one.
@@ -170,8 +163,8 @@ public final class Gossiper {
 
     /** The first sample must come from a direct answer, which carries an epoch; see {@link MetadataLease#recordPeerEpoch}. */
     private void recordRelayedClocks(int nodeId, @Nullable ClockReading clocks, long sendNanos) {
-        if (clocks != null && time.isClockMeasured()) {
-            time.recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
+        if (clocks != null && context.time().isClockMeasured()) {
+            context.time().recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
         }
     }
 
@@ -184,12 +177,8 @@ public final class Gossiper {
         List<CompletableFuture<@Nullable IndirectAck>> calls = neighbours.getAllIds().stream()
                 .filter(helperId -> helperId != nodeId && table.isHealthy(helperId))
                 .limit(HELPER_COUNT)
-                .map(helperId -> context.rpc()
-                        .call(
-                                context.getControlEndpoint(metadata, helperId),
-                                GossipProtocol.INDIRECT_PING,
-                                request,
-                                timeoutNanos)
+                .map(helperId -> context.callMember(
+                                metadata, helperId, GossipProtocol.INDIRECT_PING, request, timeoutNanos)
                         .<@Nullable IndirectAck>handle((ack, _) -> {
                             recordRelayedClocks(nodeId, ack == null ? null : ack.targetClocks(), sendNanos);
                             return ack;

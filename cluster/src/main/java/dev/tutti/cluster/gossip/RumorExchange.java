@@ -8,7 +8,6 @@ import dev.tutti.cluster.log.EpochFetcher;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.log.MetadataLease;
 import dev.tutti.cluster.metadata.ClusterMetadata;
-import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Endpoint;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,18 +38,15 @@ final class RumorExchange {
     private final EpochFetcher fetcher;
     private final MetadataLease lease;
     private final RumorTable table;
-    private final TimeService time;
     private final Set<String> foreignAddresses = new HashSet<>();
     private final long bootId;
     private final Map<Integer, Link> links = new HashMap<>();
 
-    RumorExchange(
-            MemberContext context, EpochFetcher fetcher, MetadataLease lease, RumorTable table, TimeService time) {
+    RumorExchange(MemberContext context, EpochFetcher fetcher, MetadataLease lease, RumorTable table) {
         this.context = context;
         this.fetcher = fetcher;
         this.lease = lease;
         this.table = table;
-        this.time = time;
         bootId = context.loop().getRandom().nextLong();
         context.rpc().register(GossipProtocol.PING, this::handlePing);
     }
@@ -113,7 +109,7 @@ final class RumorExchange {
                 metadata.getIdentity().name(),
                 nodeId,
                 metadata.getEpoch(),
-                time.getClusterClock().getEstimateMicros(),
+                context.time().getClusterClock().getEstimateMicros(),
                 knownBootId,
                 knownSequence,
                 rumors);
@@ -124,8 +120,8 @@ final class RumorExchange {
                     // A shard that sees the clock confirmed by this peer must also see the peer alive.
                     mergeRumors(ack.rumors());
                     lease.recordPeerEpoch(ack.epoch());
-                    time.recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
-                    time.getClusterClock().acceptPeerEstimate(ack.clusterMicros());
+                    context.time().recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
+                    context.time().getClusterClock().acceptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());
                     return ack;
                 });
@@ -145,13 +141,13 @@ final class RumorExchange {
             return MemberContext.refuse("the node has nodeId=" + context.localNodeId());
         }
         fetcher.noticeEpoch(ping.epoch(), sender.address());
-        time.getClusterClock().acceptPeerEstimate(ping.clusterMicros());
+        context.time().getClusterClock().acceptPeerEstimate(ping.clusterMicros());
         mergeRumors(ping.rumors());
         boolean isCursorValid = ping.knownBootId() == bootId || ping.knownSequence() == Long.MAX_VALUE;
         return CompletableFuture.completedFuture(new Ack(
                 Math.max(context.getMetadata().getEpoch(), lease.getRefusedEpoch()),
-                time.getAnnouncedMicros(),
-                time.getClusterClock().getEstimateMicros(),
+                context.time().getAnnouncedMicros(),
+                context.time().getClusterClock().getEstimateMicros(),
                 bootId,
                 table.getSequence(),
                 table.getChangesAfter(isCursorValid ? ping.knownSequence() : 0)));

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +50,6 @@ public final class EpochBroadcaster {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final MetadataLease lease;
-    private final IntPredicate isAlive;
 
     /** The highest epoch that each member has confirmed to this node. */
     private final Map<Integer, Long> appliedEpochs = new HashMap<>();
@@ -60,11 +58,10 @@ public final class EpochBroadcaster {
     private CompletableFuture<?> latestBroadcast = CompletableFuture.completedFuture(null);
     private long latestBroadcastEpoch;
 
-    public EpochBroadcaster(MemberContext context, EpochFetcher fetcher, MetadataLease lease, IntPredicate isAlive) {
+    public EpochBroadcaster(MemberContext context, EpochFetcher fetcher, MetadataLease lease) {
         this.context = context;
         this.fetcher = fetcher;
         this.lease = lease;
-        this.isAlive = isAlive;
         context.register(ANNOUNCE, (sender, request) -> handleAnnouncement(sender.address(), request));
     }
 
@@ -118,7 +115,7 @@ public final class EpochBroadcaster {
 
     /** Completes with true once one of a few random live nodes of nodeIds holds the epoch durably, or else with false. */
     public CompletableFuture<Boolean> announceToAny(List<Integer> nodeIds, long epoch) {
-        var liveIds = new ArrayList<>(nodeIds.stream().filter(isAlive::test).toList());
+        var liveIds = new ArrayList<>(nodeIds.stream().filter(context::isAlive).toList());
         Collections.shuffle(liveIds, context.loop().getRandom());
         var result = new CompletableFuture<Boolean>();
         context.loop()
@@ -140,7 +137,7 @@ public final class EpochBroadcaster {
 
     /** Completes with whether the member has answered that it plans no statement by a schema or roles before epoch. */
     CompletableFuture<Boolean> askMember(int nodeId, long epoch, long deadlineNanos) {
-        if (!isAlive.test(nodeId)) {
+        if (!context.isAlive(nodeId)) {
             return CompletableFuture.completedFuture(false);
         }
         long timeoutNanos = Math.max(1, deadlineNanos - context.getNowNanos());
@@ -189,7 +186,7 @@ public final class EpochBroadcaster {
     private CompletableFuture<List<Integer>> announceToGroup(long epoch, List<Integer> group, long deadlineNanos) {
         ClusterMetadata metadata = context.getMetadata();
         List<Integer> remaining = group.stream()
-                .dropWhile(nodeId -> metadata.getNode(nodeId) == null || !isAlive.test(nodeId))
+                .dropWhile(nodeId -> metadata.getNode(nodeId) == null || !context.isAlive(nodeId))
                 .toList();
         long timeoutNanos = deadlineNanos - context.getNowNanos();
         if (remaining.isEmpty() || timeoutNanos <= 0) {
@@ -204,8 +201,7 @@ public final class EpochBroadcaster {
     }
 
     private CompletableFuture<EpochApplication> sendAnnouncement(int nodeId, Announcement request, long timeoutNanos) {
-        return context.rpc()
-                .call(context.getControlEndpoint(context.getMetadata(), nodeId), ANNOUNCE, request, timeoutNanos)
+        return context.callMember(context.getMetadata(), nodeId, ANNOUNCE, request, timeoutNanos)
                 .thenApply(epochApplication -> {
                     epochApplication
                             .nodeIds()

@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 
 /**
  * Finds the smallest heap among the members. An unresponsive one counts with its last answer, if any. Confined to the
@@ -24,29 +23,26 @@ public final class HeapSurvey {
             new RpcMethod<>("cluster.heapBytes", Query.class, Long.class);
 
     private final MemberContext context;
-    private final IntPredicate isAlive;
-    private final long localHeapBytes;
+    private final long localHeapBytes = Runtime.getRuntime().maxMemory();
     private final Map<Long, Long> heapBytesByDiskId = new HashMap<>();
 
-    public HeapSurvey(MemberContext context, IntPredicate isAlive, long localHeapBytes) {
+    public HeapSurvey(MemberContext context) {
         this.context = context;
-        this.isAlive = isAlive;
-        this.localHeapBytes = localHeapBytes;
         context.register(GET_HEAP_BYTES, (_, _) -> CompletableFuture.completedFuture(localHeapBytes));
     }
 
     /** Asks every live member. Never fails. */
     public CompletableFuture<?> queryMembers() {
         return Futures.collect(context.getMetadata().getNodes().stream()
-                .filter(node -> node.id() != context.localNodeId() && isAlive.test(node.id()))
+                .filter(node -> node.id() != context.localNodeId() && context.isAlive(node.id()))
                 .map(this::queryMember)
                 .toList());
     }
 
     private CompletableFuture<Void> queryMember(NodeInfo node) {
-        return context.rpc()
-                .call(
-                        context.getControlEndpoint(context.getMetadata(), node.id()),
+        return context.callMember(
+                        context.getMetadata(),
+                        node.id(),
                         GET_HEAP_BYTES,
                         new Query(context.getClusterId()),
                         context.toNanos(TIMEOUT_INTERVALS))

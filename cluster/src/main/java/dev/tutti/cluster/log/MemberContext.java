@@ -1,6 +1,8 @@
 package dev.tutti.cluster.log;
 
+import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
@@ -15,7 +17,14 @@ import java.util.concurrent.CompletableFuture;
  * @param intervalNanos the probe interval, the unit of every timeout
  */
 public record MemberContext(
-        EventLoop loop, Rpc rpc, MetadataLog log, AddressBook addresses, int localNodeId, long intervalNanos) {
+        EventLoop loop,
+        Rpc rpc,
+        MetadataLog log,
+        AddressBook addresses,
+        Liveness liveness,
+        TimeService time,
+        int localNodeId,
+        long intervalNanos) {
     /** A request that only members of the same cluster may make. */
     public interface Request {
         UUID clusterId();
@@ -28,6 +37,16 @@ public record MemberContext(
     /** Returns where a member of metadata runs, which may not be recorded yet. */
     public Endpoint getControlEndpoint(ClusterMetadata metadata, int nodeId) {
         return Endpoint.ofControl(addresses.getAddress(metadata.requireNode(nodeId)));
+    }
+
+    /** Calls a member of metadata where it runs. */
+    public <Q, R> CompletableFuture<R> callMember(
+            ClusterMetadata metadata, int nodeId, RpcMethod<Q, R> method, Q request, long timeoutNanos) {
+        return rpc.call(getControlEndpoint(metadata, nodeId), method, request, timeoutNanos);
+    }
+
+    public boolean isAlive(int nodeId) {
+        return liveness.isAlive(nodeId);
     }
 
     public UUID getClusterId() {

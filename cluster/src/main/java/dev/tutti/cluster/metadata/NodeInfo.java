@@ -26,7 +26,6 @@ public record NodeInfo(
         boolean isReplacement,
         int protocolVersion,
         boolean isMoveCancelled) {
-
     public NodeInfo {
         protocolVersion = ProtocolVersions.migrateStoredVersion(protocolVersion);
     }

@@ -42,7 +42,6 @@ public final class Acceptor {
     private final Proposer proposer;
     private final VoteStore store;
     private final boolean trustsTimedDiskProofs;
-    private final IntPredicate isAlive;
     private final AcceptorFence fence;
     private final SoleAcceptorGuard guard;
 
@@ -66,15 +65,13 @@ public final class Acceptor {
             VoteStore store,
             SoleAcceptorGuard guard,
             boolean isNewDisk,
-            boolean trustsTimedDiskProofs,
-            IntPredicate isAlive) {
+            boolean trustsTimedDiskProofs) {
         this.context = context;
         this.fetcher = fetcher;
         this.proposer = proposer;
         this.store = store;
         this.guard = guard;
         this.trustsTimedDiskProofs = trustsTimedDiskProofs;
-        this.isAlive = isAlive;
         fence = new AcceptorFence(store::recordCompleteEpoch);
         if (isNewDisk) {
             trustVotes(true);
@@ -184,9 +181,9 @@ public final class Acceptor {
     /** Returns the acceptors that wait for their lost metadata, and have evidence that they took no part in an epoch after base. */
     private CompletableFuture<List<Integer>> findAcceptorsWithoutMetadata(ClusterMetadata base) {
         return Futures.collect(base.getAcceptorIds().stream()
-                        .map(id -> context.rpc()
-                                .call(
-                                        context.getControlEndpoint(base, id),
+                        .map(id -> context.callMember(
+                                        base,
+                                        id,
                                         EpochEvidence.GET_LATEST_EPOCH,
                                         base.requireNode(id).diskId(),
                                         context.toNanos(PaxosProtocol.PHASE_TIMEOUT_INTERVALS))
@@ -348,7 +345,7 @@ public final class Acceptor {
     private boolean isEvidenceSufficient(ClusterMetadata base, List<VoteResponse> responses) {
         int acceptorCount = base.getAcceptorIds().size();
         long lostCount = base.getAcceptorIds().stream()
-                .filter(id -> lostNodeIds.contains(id) && !isAlive.test(id))
+                .filter(id -> lostNodeIds.contains(id) && !context.isAlive(id))
                 .filter(id -> responses.stream().noneMatch(response -> response.acceptorId() == id))
                 .count();
         lostNodeIds.clear();
@@ -364,7 +361,7 @@ public final class Acceptor {
                 && hasRefusedBallot
                 && !store.isDamaged()
                 && context.getNowNanos() - startNanos >= context.toNanos(ATTESTATION_DELAY_INTERVALS)
-                && base.getAcceptorIds().stream().filter(isAlive::test).count() <= responses.size() + 1
+                && base.getAcceptorIds().stream().filter(context::isAlive).count() <= responses.size() + 1
                 && AcceptorFence.canBeAttested(acceptorCount, responses);
         if (isAttested) {
             LOGGER.warn("voting on epoch {} without confirmation by the acceptors that are down", base.getEpoch() + 1);

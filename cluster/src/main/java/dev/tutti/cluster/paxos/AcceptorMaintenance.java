@@ -1,6 +1,5 @@
 package dev.tutti.cluster.paxos;
 
-import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
@@ -14,13 +13,11 @@ public final class AcceptorMaintenance {
 
     private final MemberContext context;
     private final Proposer proposer;
-    private final Liveness liveness;
     private boolean isCheckScheduled;
 
-    public AcceptorMaintenance(MemberContext context, Proposer proposer, Liveness liveness) {
+    public AcceptorMaintenance(MemberContext context, Proposer proposer) {
         this.context = context;
         this.proposer = proposer;
-        this.liveness = liveness;
     }
 
     /** Schedules a check of the acceptors. Call it when liveness or membership changes. */
@@ -37,7 +34,7 @@ public final class AcceptorMaintenance {
         isCheckScheduled = false;
         ClusterMetadata metadata = context.getMetadata();
         List<Integer> preferredIds = AcceptorSelector.selectAcceptors(
-                metadata.getNodes(), metadata.getAcceptorIds(), node -> !liveness.isAlive(node.id()));
+                metadata.getNodes(), metadata.getAcceptorIds(), node -> !context.isAlive(node.id()));
         if (!preferredIds.equals(metadata.getAcceptorIds())) {
             var _ = proposer.propose(new RingChange.RefreshAcceptors()).whenComplete((_, _) -> scheduleCheck());
         }

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.paxos;
 
-import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.OverrideReport;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.MetadataEditor;
@@ -25,32 +24,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs {@code tutti recover-metadata}: starts an epoch with live acceptors, without Paxos. Confined to the control loop. */
-public final class MetadataRecovery {
+public record MetadataRecovery(
+        MemberContext context, EpochBroadcaster broadcaster, SoleAcceptorGuard guard, DataLossRecorder dataLosses) {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataRecovery.class);
 
     /** A forced epoch skips this many, to outrank any that only the lost nodes knew. */
     private static final long RECOVERY_EPOCH_GAP = 1_000_000;
 
     private static final double WRITE_TIMEOUT_INTERVALS = 4;
-
-    private final MemberContext context;
-    private final EpochBroadcaster broadcaster;
-    private final Liveness liveness;
-    private final SoleAcceptorGuard guard;
-    private final DataLossRecorder dataLosses;
-
-    public MetadataRecovery(
-            MemberContext context,
-            EpochBroadcaster broadcaster,
-            Liveness liveness,
-            SoleAcceptorGuard guard,
-            DataLossRecorder dataLosses) {
-        this.context = context;
-        this.broadcaster = broadcaster;
-        this.liveness = liveness;
-        this.guard = guard;
-        this.dataLosses = dataLosses;
-    }
 
     /** Refused while Paxos can work, or this node is behind. */
     public CompletableFuture<OverrideReport> recoverMetadata(boolean acceptsDataLoss) {
@@ -84,7 +65,11 @@ public final class MetadataRecovery {
         // The node id keeps two simultaneous recoveries from producing equal epochs.
         long epoch = base.getEpoch() + RECOVERY_EPOCH_GAP * context.localNodeId();
         ClusterMetadata recovered = MetadataEditor.recover(
-                base, epoch, liveness.getDownNodeIds(), context.localNodeId(), canRecord ? List.of(loss) : List.of());
+                base,
+                epoch,
+                context.liveness().getDownNodeIds(),
+                context.localNodeId(),
+                canRecord ? List.of(loss) : List.of());
         LOGGER.warn("forcing epoch {} with acceptors {}", epoch, recovered.getAcceptorIds());
         // The lost members will never answer a node that becomes the sole acceptor.
         guard.trustEpoch();
@@ -97,7 +82,7 @@ public final class MetadataRecovery {
 
     private String describeAffectedData(ClusterMetadata base) {
         return "any change of the schema, the roles or the ring after epoch " + base.getEpoch() + " that only "
-                + listAddresses(base, liveness.getDownNodeIds()) + " stored"
+                + listAddresses(base, context.liveness().getDownNodeIds()) + " stored"
                 + describeRanges(base, replicaIds -> countDownNodes(replicaIds) > 0)
                         .map(ranges -> ", and so writes to " + ranges)
                         .orElse("");
@@ -115,7 +100,7 @@ public final class MetadataRecovery {
     }
 
     private long countDownNodes(int[] nodeIds) {
-        return Arrays.stream(nodeIds).filter(id -> !liveness.isAlive(id)).count();
+        return Arrays.stream(nodeIds).filter(id -> !context.isAlive(id)).count();
     }
 
     private static List<String> listAddresses(ClusterMetadata metadata, List<Integer> nodeIds) {
@@ -155,8 +140,7 @@ public final class MetadataRecovery {
     private void requireLostMajority(ClusterMetadata base, List<VoteResponse> responses) {
         boolean isBehind = context.log().getHeadEpoch() > base.getEpoch()
                 || responses.stream().anyMatch(response -> response.headEpoch() > base.getEpoch());
-        long liveCount =
-                base.getAcceptorIds().stream().filter(liveness::isAlive).count();
+        long liveCount = base.getAcceptorIds().stream().filter(context::isAlive).count();
         if (isBehind || liveCount != responses.size()) {
             throw new ChangeFailedException(
                     ChangeFailedException.Reason.UNAVAILABLE,

@@ -64,9 +64,9 @@ final class PaxosProtocol {
         long timeoutNanos = context.toNanos(PHASE_TIMEOUT_INTERVALS);
         long deadlineNanos = context.getNowNanos() + timeoutNanos;
         return base.getAcceptorIds().stream()
-                .map(acceptorId -> context.rpc()
-                        .call(
-                                context.getControlEndpoint(base, acceptorId),
+                .map(acceptorId -> context.callMember(
+                                base,
+                                acceptorId,
                                 VOTE,
                                 new VoteRequest(
                                         context.getClusterId(),

@@ -1,6 +1,5 @@
 package dev.tutti.cluster.paxos;
 
-import dev.tutti.cluster.Liveness;
 import dev.tutti.cluster.change.ChangeFailedException;
 import dev.tutti.cluster.change.LogEntry;
 import dev.tutti.cluster.change.MetadataChange;
@@ -11,7 +10,6 @@ import dev.tutti.cluster.log.HeapSurvey;
 import dev.tutti.cluster.log.MemberContext;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.paxos.PaxosProtocol.VoteResponse;
-import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.runtime.Cancellable;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +27,6 @@ public final class Proposer {
     private final MemberContext context;
     private final EpochFetcher fetcher;
     private final EpochBroadcaster broadcaster;
-    private final Liveness liveness;
-    private final TimeService time;
     private final HeapSurvey heapSurvey;
     private final ProposalQueue queue;
 
@@ -43,19 +39,11 @@ public final class Proposer {
     private long deferralEndNanos;
     private double backoffIntervals = MIN_BACKOFF_INTERVALS;
 
-    public Proposer(
-            MemberContext context,
-            EpochFetcher fetcher,
-            EpochBroadcaster broadcaster,
-            Liveness liveness,
-            TimeService time) {
-        this.time = time;
+    public Proposer(MemberContext context, EpochFetcher fetcher, EpochBroadcaster broadcaster) {
         this.context = context;
         this.fetcher = fetcher;
         this.broadcaster = broadcaster;
-        this.liveness = liveness;
-        heapSurvey =
-                new HeapSurvey(context, liveness::isAlive, Runtime.getRuntime().maxMemory());
+        heapSurvey = new HeapSurvey(context);
         queue = new ProposalQueue(context, heapSurvey);
     }
 
@@ -96,12 +84,12 @@ public final class Proposer {
 
     private String describeObstacle() {
         ClusterMetadata metadata = context.getMetadata();
-        if (hasLiveMajority(metadata) && !time.isClockTrusted()) {
+        if (hasLiveMajority(metadata) && !context.time().isClockTrusted()) {
             return "this node's clock is not confirmed by its peers";
         }
         return "no majority of the metadata acceptors "
                 + metadata.getAcceptorIds().stream()
-                        .map(id -> metadata.requireNode(id).address() + (liveness.isAlive(id) ? "" : " (down)"))
+                        .map(id -> metadata.requireNode(id).address() + (context.isAlive(id) ? "" : " (down)"))
                         .toList()
                 + " voted. A rebooted acceptor waits for the others: start them, or run"
                 + " tutti trust-disk --all --not-restored if no disk is an old copy; if they are lost for good, see"
@@ -110,7 +98,7 @@ public final class Proposer {
 
     /** Returns whether this node sees a majority of the acceptors of metadata alive. */
     public boolean hasLiveMajority(ClusterMetadata metadata) {
-        return metadata.getAcceptorIds().stream().filter(liveness::isAlive).count()
+        return metadata.getAcceptorIds().stream().filter(context::isAlive).count()
                 >= PaxosProtocol.getMajority(metadata);
     }
 
@@ -167,10 +155,10 @@ public final class Proposer {
                 ? accepted
                 : queue.offerEntry(
                         base,
-                        liveness.getDownNodeIds(),
-                        time.isWallTimeTrusted(wallMicros),
+                        context.liveness().getDownNodeIds(),
+                        context.time().isWallTimeTrusted(wallMicros),
                         wallMicros,
-                        time.getClusterClock().getMicros());
+                        context.time().getClusterClock().getMicros());
         if (entry == null) {
             return queue.isEmpty() ? CompletableFuture.completedFuture(null) : backOff();
         }

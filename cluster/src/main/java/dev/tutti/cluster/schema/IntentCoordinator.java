@@ -191,9 +191,9 @@ final class IntentCoordinator {
         if (metadata.getNode(intent.ownerId()) == null) {
             return CompletableFuture.completedFuture(false);
         }
-        return context.rpc()
-                .call(
-                        context.getControlEndpoint(metadata, intent.ownerId()),
+        return context.callMember(
+                        metadata,
+                        intent.ownerId(),
                         CHECK_OWNER,
                         new OwnerRequest(context.getClusterId(), intent.id()),
                         context.toNanos(OWNER_TIMEOUT_INTERVALS))

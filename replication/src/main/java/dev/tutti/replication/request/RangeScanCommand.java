@@ -27,7 +27,6 @@ public record RangeScanCommand(
         long nowSeconds,
         long unselectedColumnMask,
         int reservedBytes) {
-
     /** Returns the command that lists the partitions above key. */
     public RangeScanCommand resumeAfter(PartitionKey key) {
         return copyWith(key.token(), key, rowLimit, nowSeconds, reservedBytes);

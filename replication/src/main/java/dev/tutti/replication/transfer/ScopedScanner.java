@@ -32,7 +32,6 @@ final class ScopedScanner implements AutoCloseable {
     private final PartitionScanner scanner;
     private final AtomFilter filter = new AtomFilter();
     private final Predicate<AtomCursor> atomFilter = this::isSelected;
-
     private final SelectedRows selectedRows = new SelectedRows();
     private final MergedRows rows;
     private final long maxSkippedBytes;

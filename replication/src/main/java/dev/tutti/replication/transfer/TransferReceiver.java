@@ -39,7 +39,6 @@ public final class TransferReceiver {
     static final int RECEIVED_COPY_COUNT = 3;
 
     private final TransferContext context;
-
     private final Purpose purpose;
     private final long sessionId;
     private final TransferScope scope;
@@ -62,7 +61,6 @@ public final class TransferReceiver {
     public TransferReceiver(
             TransferContext context, Endpoint source, TransferScope scope, OpenedSession session, ImportGuard guard) {
         this.context = context;
-
         purpose = scope.purpose();
         sessionId = session.sessionId();
         summary = session.firstPage();

@@ -14,7 +14,6 @@ import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class DigestPollingTest {
@@ -47,22 +46,7 @@ class DigestPollingTest {
         assertThat(scanCount).isOne();
     }
 
-    @Test
-    void sendsNoPendingPageToCallerWithoutScanId() {
-        CompletableFuture<DigestPage> page = Futures.callOn(
-                loop,
-                () -> rpc.call(
-                        rpc.getLocalEndpoint(),
-                        VerifyProtocol.DIGEST,
-                        createRequest(null),
-                        Duration.ofMinutes(10).toNanos()));
-        simulation.runFor(Duration.ofMinutes(5));
-        loop.execute(() -> scan.complete(DigestPage.encode(DIGESTS, null)));
-
-        assertThat(simulation.await(page).decodeDigests()).isEqualTo(DIGESTS);
-    }
-
-    private static DigestRequest createRequest(@Nullable Long scanId) {
+    private static DigestRequest createRequest(long scanId) {
         return new DigestRequest(1, new long[] {1}, null, Long.MAX_VALUE, 0, 0, List.of(), scanId);
     }
 }
