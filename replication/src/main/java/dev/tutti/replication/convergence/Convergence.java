@@ -192,6 +192,8 @@ public final class Convergence {
             context.requireSuccessUnlessClosed(store.saveReplicas(table));
         }
         readiness.onMetadataChanged();
+        // A short transfer ends before the next tick.
+        updateBootstrapProgress();
         requestProgress();
     }
 
@@ -397,13 +399,17 @@ public final class Convergence {
         readiness.reportBootstraps();
         discarder.quarantineUnreadableFilesIfRebuilt();
         discarder.releaseQuarantinedFilesIfNeeded();
-        pulls.getBootstrapProgress()
-                .updateProgress(
-                        table, Convergence::countMissingSnapshots, this::hasPendingBootstrap, context.getNowNanos());
+        updateBootstrapProgress();
         pulls.getCatchUpProgress().updateProgress(table, this::countBacklogs, _ -> false, context.getNowNanos());
         if (context.settings().isEnabled()) {
             auditor.startStepIfDue();
         }
+    }
+
+    private void updateBootstrapProgress() {
+        pulls.getBootstrapProgress()
+                .updateProgress(
+                        table, Convergence::countMissingSnapshots, this::hasPendingBootstrap, context.getNowNanos());
     }
 
     private static int countMissingSnapshots(KeyspaceReplicas keyspace) {

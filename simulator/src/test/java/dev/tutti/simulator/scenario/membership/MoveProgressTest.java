@@ -17,12 +17,8 @@ class MoveProgressTest {
         var scenario = new Scenario(1, 6, 2);
         SimulatedNode absent = scenario.getNode(5);
         absent.getMachine().losePower();
-        // A transfer that ends before the first tick is never reported.
-        scenario.pauseRepair();
         scenario.cluster.apply(
                 new SchemaChange.AlterKeyspace(SimulatedCluster.KEYSPACE, SimulatedCluster.createReplication(3)));
-        scenario.simulation.runFor(Duration.ofSeconds(1));
-        scenario.resumeRepair();
         scenario.simulation.runFor(Duration.ofSeconds(20));
 
         assertThat(listMoves(scenario))
