@@ -92,6 +92,7 @@
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Testing the order of statements](reviews/ordering-test.md)
 - [Test of large responses and quorum counting](reviews/responses-test.md)
+- [Test of removals, replacements and the handover](reviews/removal-test.md)
 - [Independent review](reviews/review.md)
 - [The simulator and what it found](reviews/simulator-findings.md)
 - [Tests that excused a fault](reviews/test-exceptions.md)
