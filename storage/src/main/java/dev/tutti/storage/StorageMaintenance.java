@@ -32,6 +32,9 @@ public interface StorageMaintenance {
 
     StorageStatistics getStatistics();
 
-    /** Refuses new work, completes accepted writes, abandons background work and closes all files. */
+    /**
+     * Refuses new work, completes accepted writes, abandons background work and closes all files. While the log waits
+     * for disk space, those writes fail with an unknown outcome instead.
+     */
     CompletableFuture<Void> close();
 }

@@ -13,7 +13,10 @@ public sealed interface RequestFailure {
     /** Nothing was sent: too few replicas are alive. */
     record Unavailable(int requiredCount, int aliveCount, String message) implements RequestFailure {}
 
-    /** Nothing was sent: the coordinator has too much work in flight, or too many replicas have a full disk. */
+    /**
+     * Nothing was written: the coordinator has too much work in flight, too many replicas have a full disk, or too many
+     * have no capacity for a read.
+     */
     record Overloaded(String message) implements RequestFailure {}
 
     /** Nothing was sent: this node cannot coordinate now, but another may. */

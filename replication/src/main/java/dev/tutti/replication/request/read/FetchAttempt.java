@@ -148,7 +148,7 @@ final class FetchAttempt extends ReadAttempt {
 
     @Override
     void abandon() {
-        RequestFailure.Failed failure = describeFailure();
+        RequestFailure failure = describeReadFailure();
         if (getRefusal() == ReplicaStatus.NOT_READY) {
             int readyMask = aliveMask & ~getFailedMask();
             QuorumPolicy.Group group = policy.getLimitingGroup(readyMask);

@@ -113,6 +113,12 @@ abstract class ReadAttempt extends Attempt {
         askReplicas(nowNanos);
     }
 
+    /** A read has no outcome that could be unknown, so a replica's overload is reported as such, and clients back off. */
+    final RequestFailure describeReadFailure() {
+        RequestFailure failure = describeFailure();
+        return getRefusal() == ReplicaStatus.OVERLOADED ? new RequestFailure.Overloaded(failure.message()) : failure;
+    }
+
     /** Answers the read with a merge that enough replicas have, or starts it over if the merge is not decided. */
     final void finishRead(Reconciler.Merge merge, long nowNanos) {
         if (merge.isDecided()) {

@@ -170,7 +170,7 @@ final class RepairAttempt extends ReadAttempt {
     /** A source may have failed, so the read starts over with the replicas that remain. */
     @Override
     void abandon() {
-        read.retry(describeFailure());
+        read.retry(describeReadFailure());
     }
 
     @Override
