@@ -88,11 +88,13 @@
 
 - [Test of the limits on clients' clocks and of statement attempts](reviews/client-clocks-test.md)
 - [Comparing CQL with Cassandra](reviews/cql-differential-test.md)
+- [Testing founding, the sole acceptor and the overrides](reviews/founding-test.md)
 - [The independent fault check](reviews/independent-check.md)
 - [What the tests on real processes found](reviews/integration-tests.md)
 - [Testing the order of statements](reviews/ordering-test.md)
-- [Test of large responses and quorum counting](reviews/responses-test.md)
+- [Test of reads as plan, load and merge](reviews/read-plan-test.md)
 - [Test of removals, replacements and the handover](reviews/removal-test.md)
+- [Test of large responses and quorum counting](reviews/responses-test.md)
 - [Independent review](reviews/review.md)
 - [The simulator and what it found](reviews/simulator-findings.md)
 - [Tests that excused a fault](reviews/test-exceptions.md)
