@@ -62,6 +62,9 @@ class RemovalTest {
         requireRefusal();
 
         scenario.simulation.await(restarted.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.NOT_RESTORED)));
+        requireRefusal();
+
+        scenario.simulation.await(restarted.call(dataNode -> dataNode.trustDisk(DiskOverride.Mode.ACCEPT_DATA_LOSS)));
         requireRemoval();
     }
 
