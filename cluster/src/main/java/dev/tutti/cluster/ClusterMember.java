@@ -129,8 +129,7 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
                 settings.trustsTimedDiskProofs());
         isInMinority = soleAcceptorGuard.mayLackLaterEpoch();
         relocator = new Relocator(context, fetcher, proposer, startup.candidate(), settings.seeds());
-        schemaChanges =
-                new SchemaChangeCoordinator(context, proposer, broadcaster, lease, livenessTable::isAlive, time);
+        schemaChanges = new SchemaChangeCoordinator(context, proposer, broadcaster, lease);
         bootstrapReports = new BootstrapReportBatcher(context, proposer, fetcher);
         dataLosses = new DataLossRecorder(context, dataLossFile);
         removals = new RemovalGuard(context, proposer, dataLosses, localNode.diskId());

@@ -46,22 +46,15 @@ public final class DataNode {
     private final EventLoop controlLoop;
     private final Rpc controlRpc;
     private final ClusterMember cluster;
-    private final BackgroundController controller;
     private final List<DataShard> shards;
     private final List<DataService> dataServices;
     private final SnapshotService snapshots;
     private final RestoreService restores;
 
-    private DataNode(
-            NodeEnvironment environment,
-            Rpc controlRpc,
-            ClusterMember cluster,
-            BackgroundController controller,
-            List<DataShard> shards) {
+    private DataNode(NodeEnvironment environment, Rpc controlRpc, ClusterMember cluster, List<DataShard> shards) {
         controlLoop = environment.control().eventLoop();
         this.controlRpc = controlRpc;
         this.cluster = cluster;
-        this.controller = controller;
         this.shards = shards;
         List<Coordinator> coordinators =
                 shards.stream().map(DataShard::coordinator).toList();
@@ -191,8 +184,7 @@ public final class DataNode {
                 .thenCompose(engines -> Futures.collect(IntStream.range(0, engines.size())
                         .mapToObj(index -> startShard.apply(index, engines.get(index)))
                         .toList()))
-                .thenApplyAsync(
-                        shards -> new DataNode(environment, controlRpc, cluster, controller, shards), controlLoop);
+                .thenApplyAsync(shards -> new DataNode(environment, controlRpc, cluster, shards), controlLoop);
     }
 
     public ClusterService getCluster() {
@@ -226,8 +218,7 @@ public final class DataNode {
         return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
                 shard.coordinator().getStatistics(),
                 shard.context().convergence().getStatus(),
-                shard.context().storageMaintenance().getStatistics(),
-                controller.getShare())));
+                shard.context().storageMaintenance().getStatistics())));
     }
 
     /** See {@link dev.tutti.replication.convergence.Convergence#waitUntilReadable}. */

@@ -4,10 +4,5 @@ import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.storage.StorageStatistics;
 
-/**
- * A snapshot of one shard.
- *
- * @param backgroundShare the seconds of background work that the shard may now do per second
- */
-public record ShardStatus(
-        RequestStatistics requests, ConvergenceStatus convergence, StorageStatistics storage, double backgroundShare) {}
+/** A snapshot of one shard. */
+public record ShardStatus(RequestStatistics requests, ConvergenceStatus convergence, StorageStatistics storage) {}

@@ -41,9 +41,7 @@ public final class BootstrapReportBatcher {
     /** Has the report decided, like {@link Proposer#propose}. */
     public CompletableFuture<ClusterMetadata> submitReport(ReportBootstrapped report) {
         ClusterMetadata metadata = context.getMetadata();
-        Endpoint collector = metadata.getAcceptorIds().stream()
-                .filter(context::isAlive)
-                .findFirst()
+        Endpoint collector = context.findFirstLiveAcceptor()
                 .map(metadata::getControlEndpoint)
                 .orElse(context.rpc().getLocalEndpoint());
         long timeoutNanos = context.toNanos(getBatchIntervals() + FORWARD_TIMEOUT_INTERVALS);

@@ -15,19 +15,9 @@ import java.util.function.Predicate;
  * Finds the members that may still plan statements by the schema or roles from before an epoch, and waits for them.
  * Members that are declared dead do not count. Confined to the control loop.
  */
-public final class EpochApplicationWaiter {
+public record EpochApplicationWaiter(MemberContext context, EpochBroadcaster broadcaster) {
     private static final double TIMEOUT_INTERVALS = 10;
     private static final double POLL_INTERVALS = 0.1;
-
-    private final MemberContext context;
-    private final EpochBroadcaster broadcaster;
-    private final IntPredicate isAlive;
-
-    public EpochApplicationWaiter(MemberContext context, EpochBroadcaster broadcaster, IntPredicate isAlive) {
-        this.context = context;
-        this.broadcaster = broadcaster;
-        this.isAlive = isAlive;
-    }
 
     /**
      * Asks every member that is not declared dead. It is unresponsive unless it answers that it holds the epoch
@@ -40,7 +30,7 @@ public final class EpochApplicationWaiter {
 
     /** The same, but a member is unresponsive unless it answers by deadlineNanos. */
     public CompletableFuture<List<String>> findUnresponsiveMembers(long epoch, long deadlineNanos) {
-        List<NodeInfo> downMembers = listMembers(isAlive.negate());
+        List<NodeInfo> downMembers = listMembers(nodeId -> !context.isAlive(nodeId));
         if (!downMembers.isEmpty()) {
             return CompletableFuture.completedFuture(listAddresses(downMembers));
         }
@@ -55,7 +45,7 @@ public final class EpochApplicationWaiter {
     /** See {@link dev.tutti.cluster.schema.SchemaChangeService#waitUntilMembersApplyEpoch}. */
     public CompletableFuture<List<String>> waitUntilMembersApplyEpoch(long epoch) {
         return pollMembers(
-                epoch, unresponsive -> unresponsive.stream().anyMatch(node -> !isAlive.test(node.id())), true);
+                epoch, unresponsive -> unresponsive.stream().anyMatch(node -> !context.isAlive(node.id())), true);
     }
 
     /** See {@link dev.tutti.cluster.schema.SchemaChangeService#waitUntilQuorumsApplyEpoch}. */
@@ -117,7 +107,7 @@ public final class EpochApplicationWaiter {
 
     /** Announces the epoch if a live member has not confirmed it. Never fails. */
     public CompletableFuture<?> collectEpochApplications(long epoch) {
-        return listMembers(nodeId -> isAlive.test(nodeId) && !broadcaster.hasAppliedEpoch(nodeId, epoch))
+        return listMembers(nodeId -> context.isAlive(nodeId) && !broadcaster.hasAppliedEpoch(nodeId, epoch))
                         .isEmpty()
                 ? CompletableFuture.completedFuture(null)
                 : broadcaster.announceToAll(epoch);

@@ -8,6 +8,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.Rpc;
 import dev.tutti.core.runtime.RpcException;
 import dev.tutti.core.runtime.RpcMethod;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,6 +48,15 @@ public record MemberContext(
 
     public boolean isAlive(int nodeId) {
         return liveness.isAlive(nodeId);
+    }
+
+    /** Returns the live acceptor with the lowest id, which does the work that needs only one node. */
+    public Optional<Integer> findFirstLiveAcceptor() {
+        return getMetadata().getAcceptorIds().stream().filter(this::isAlive).findFirst();
+    }
+
+    public boolean isFirstLiveAcceptor() {
+        return findFirstLiveAcceptor().equals(Optional.of(localNodeId));
     }
 
     public UUID getClusterId() {

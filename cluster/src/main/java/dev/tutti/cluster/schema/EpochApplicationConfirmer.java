@@ -8,7 +8,6 @@ import dev.tutti.cluster.metadata.PendingChange;
 import dev.tutti.cluster.paxos.Proposer;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -25,20 +24,14 @@ final class EpochApplicationConfirmer {
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
     private final EpochApplicationWaiter waiter;
-    private final IntPredicate isAlive;
     private boolean isChecking;
 
     EpochApplicationConfirmer(
-            MemberContext context,
-            Proposer proposer,
-            EpochBroadcaster broadcaster,
-            EpochApplicationWaiter waiter,
-            IntPredicate isAlive) {
+            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, EpochApplicationWaiter waiter) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
         this.waiter = waiter;
-        this.isAlive = isAlive;
     }
 
     void start() {
@@ -79,12 +72,8 @@ final class EpochApplicationConfirmer {
     }
 
     private CompletableFuture<?> checkMembers() {
-        boolean isResponsible = context.getMetadata().getAcceptorIds().stream()
-                .filter(isAlive::test)
-                .limit(1)
-                .anyMatch(nodeId -> nodeId == context.localNodeId());
         OptionalLong epoch = streamPendingEpochs().max();
-        return isResponsible && epoch.isPresent()
+        return context.isFirstLiveAcceptor() && epoch.isPresent()
                 ? waiter.collectEpochApplications(epoch.getAsLong()).thenCompose(_ -> proposeConfirmation())
                 : CompletableFuture.completedFuture(null);
     }

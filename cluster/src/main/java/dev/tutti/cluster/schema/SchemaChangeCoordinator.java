@@ -26,7 +26,6 @@ import dev.tutti.cluster.schema.SchemaChangeOutcome.Rejected;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unavailable;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unchanged;
 import dev.tutti.cluster.schema.SchemaChangeOutcome.Unknown;
-import dev.tutti.cluster.time.TimeService;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Futures;
 import java.util.List;
@@ -34,7 +33,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,8 +53,6 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     private final Proposer proposer;
     private final EpochBroadcaster broadcaster;
     private final MetadataLease lease;
-    private final IntPredicate isAlive;
-    private final TimeService time;
     private final StatementClock clock;
     private final EpochApplicationWaiter epochApplications;
     private final EpochApplicationConfirmer confirmer;
@@ -64,28 +60,21 @@ public final class SchemaChangeCoordinator implements SchemaChangeService {
     private final IntentCoordinator intents;
 
     public SchemaChangeCoordinator(
-            MemberContext context,
-            Proposer proposer,
-            EpochBroadcaster broadcaster,
-            MetadataLease lease,
-            IntPredicate isAlive,
-            TimeService time) {
+            MemberContext context, Proposer proposer, EpochBroadcaster broadcaster, MetadataLease lease) {
         this.context = context;
         this.proposer = proposer;
         this.broadcaster = broadcaster;
         this.lease = lease;
-        this.isAlive = isAlive;
-        this.time = time;
-        clock = new StatementClock(context::getNowNanos, time::estimateWallMicros, context.intervalNanos());
-        epochApplications = new EpochApplicationWaiter(context, broadcaster, isAlive);
-        confirmer = new EpochApplicationConfirmer(context, proposer, broadcaster, epochApplications, isAlive);
+        clock = new StatementClock(context::getNowNanos, context.time()::estimateWallMicros, context.intervalNanos());
+        epochApplications = new EpochApplicationWaiter(context, broadcaster);
+        confirmer = new EpochApplicationConfirmer(context, proposer, broadcaster, epochApplications);
         writeSurvey = new WriteSurvey(context, clock);
         intents = new IntentCoordinator(context, proposer);
     }
 
     /** @param hasRunBefore whether an earlier process may have coordinated writes as this member */
     public void start(boolean hasRunBefore) {
-        CreationTimeCorrector.start(context, proposer, isAlive, time);
+        new CreationTimeCorrector(context, proposer).start();
         confirmer.start();
         writeSurvey.start(hasRunBefore);
         intents.start();

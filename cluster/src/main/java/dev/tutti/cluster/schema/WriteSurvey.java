@@ -172,9 +172,9 @@ final class WriteSurvey {
     }
 
     private CompletableFuture<Report> queryMember(NodeInfo member, Query query) {
-        return context.rpc()
-                .call(
-                        context.getControlEndpoint(context.getMetadata(), member.id()),
+        return context.callMember(
+                        context.getMetadata(),
+                        member.id(),
                         GET_REPORT,
                         query,
                         context.toNanos(IntentCoordinator.MEMBER_TIMEOUT_INTERVALS))

@@ -17,7 +17,7 @@ public record ConvergenceStatus(
         int rangeCount,
         long minWatermarkMicros,
         long watermarkLagMillis,
-        boolean isCaughtUp,
+
         List<LaggingPeer> laggingPeers,
         List<UnreadyRanges> unreadyRanges,
         List<UnavailableRanges> unavailableRanges,

@@ -49,10 +49,6 @@ final class LagTally {
         return needsUrgentRounds;
     }
 
-    boolean hasBacklog() {
-        return !backlogCountsByKeyspaceId.isEmpty();
-    }
-
     /** Returns how many of the keyspace's replicas have a backlog to pull from a reachable peer. */
     int countBacklogs(KeyspaceReplicas keyspace) {
         return backlogCountsByKeyspaceId.get(keyspace.keyspaceId);

@@ -61,7 +61,6 @@ record StatusReporter(
                         .mapToLong(keyspace -> computeLagMillis(keyspace, nowMicros))
                         .max()
                         .orElse(0),
-                !lag.hasBacklog(),
                 listLaggingPeers(lag, nowMicros),
                 unreadyRanges,
                 table.getKeyspaces().stream()
