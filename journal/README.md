@@ -54,6 +54,7 @@
 - [Scans](design/scans.md)
 - [Securing the server](design/server-security.md)
 - [Shards on few threads](design/shard-threads.md)
+- [Shrinking the cluster and replication modules](design/simplification-cluster-and-replication.md)
 - [Simplifying the front end and storage](design/simplification-front-end-and-storage.md)
 - [A paused, silent or slow replica](design/slow-replicas.md)
 - [Snapshots and restore](design/snapshots.md)

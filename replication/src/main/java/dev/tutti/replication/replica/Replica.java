@@ -262,7 +262,7 @@ public final class Replica {
         }
 
         /**
-         * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be attested.
+         * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be provisional.
          */
         private boolean checkMayList(int keyspaceId, BitSet ranges) {
             if (fence.epoch() != shard.metadata().get().getEpoch()

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaRead(
         ReadCommand command, @Nullable RangeScanScope rangeScan, int flags, long expectedHash, byte[] expectedRows) {
-    /** The consistency level cannot be met without a replica that is only attested. */
+    /** The consistency level cannot be met without a replica that is only provisional. */
     public static final int ACCEPTS_PROVISIONAL = 2;
 
     /** The replica first waits until the writes to the partition that it has admitted are visible. */

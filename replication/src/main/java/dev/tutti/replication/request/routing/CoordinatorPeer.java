@@ -23,7 +23,7 @@ public final class CoordinatorPeer {
         NOT_SERVING,
         /** It lacked a recent write that this read has seen elsewhere, or is joining or leaving the range. */
         LAGGING,
-        /** It offered this read an answer that is only attested. */
+        /** It offered this read an answer that is only provisional. */
         PROVISIONAL,
         /** It has stalled for so long that only a probe, and no read, is sent to learn when that ends. */
         UNRESPONSIVE,
