@@ -39,3 +39,20 @@ The new default moved the boundary in `acceptsTimestampsUpToTheLimits` to 15 s, 
 - A node does not read from a client that does not read its responses. That wait counts as the client's lag. It was not tested.
 - A Node.js request that meets two unresponsive nodes in turn is 24 s old, and gets `Invalid`.
 - By the code, a retried attempt adds the warning about a backdated write a second time.
+
+## A later find of the simulator
+
+Seed 70020781 of `OLD_DISKS`, on commit e7b9d66f, blamed a correct client. The coordinator had been paused with its clocks for 2.5 s, and the
+peer that it asked had just been paused too. A peer reports its time less its possible drift. That lower bound was as old as the
+coordinator's time, and so passed for a confirmation. The same answer could have confirmed the expiry time of a TTL write.
+
+| Option | Result |
+|---|---|
+| An uncertain peer reports no time | Rejected: in a cluster of two, its lower bound is the only thing that reveals a long pause |
+| A second `PauseGuard` that asks only for certain times | Rejected: two exchanges and two states for one question |
+| The answer says whether the peer is uncertain. Such an answer refutes, but never confirms | Chosen, as the method `replica.clockReport` |
+
+The time in a replica's response to a read or write still has no such flag. A coordinator that resumes with stopped clocks at the same moment
+as a paused replica can therefore return a value that expired during the pause, until the next gossip answer. This was read from the code, and not reproduced.
+
+The changes of the tests for the limit of 15 s were checked by a non-author: the boundaries are as tight as before, and the pause still exceeds the limit by 3 s.

@@ -6,6 +6,9 @@ package dev.tutti.cluster.version;
  * different moments. A constant is deleted, with its fallback, when the compatibility floor reaches its version.
  */
 public enum ClusterFeature {
+    /** A peer that is asked for the time also says whether its own clock is confirmed. */
+    CLOCK_REPORTS(5),
+
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 

@@ -5,7 +5,10 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.cluster.time.TimeService;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.runtime.Cancellable;
+import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.RpcMethod;
 import dev.tutti.replication.ShardContext;
 import java.util.ArrayDeque;
@@ -34,7 +37,17 @@ public final class PauseGuard {
     /** The answer to an exchange before minExchangeIndex may be from before a pause. */
     private record Check(Waiter waiter, long minExchangeIndex, long lastStep, long wallOriginMicros) {}
 
-    /** Returns {@link dev.tutti.cluster.time.ClusterClock#getReportedWallMicros}. */
+    /**
+     * @param minWallMicros see {@link dev.tutti.cluster.time.ClusterClock#getReportedWallMicros}
+     * @param isUncertain the peer's own clock awaits confirmation, so minWallMicros may be far behind. Such a report can
+     *     refute a time, but confirms none.
+     */
+    record ClockReport(long minWallMicros, boolean isUncertain) {}
+
+    private static final RpcMethod<Boolean, ClockReport> REPORT_CLOCK =
+            new RpcMethod<>("replica.clockReport", Boolean.class, ClockReport.class);
+
+    /** Returns only minWallMicros. It is used until {@link ClusterFeature#CLOCK_REPORTS} is enabled. */
     private static final RpcMethod<Boolean, Long> READ_CLOCK =
             new RpcMethod<>("replica.clock", Boolean.class, Long.class);
 
@@ -72,13 +85,20 @@ public final class PauseGuard {
         creationNanos = shard.getMonotonicNanos();
         // Each of two trusted clocks may be off by the allowed offset.
         maxLagMicros = 2 * maxClockOffsetMicros;
+        shard.rpc().register(REPORT_CLOCK, (_, _) -> CompletableFuture.completedFuture(createReport()));
         shard.rpc()
                 .register(
                         READ_CLOCK,
-                        (_, _) -> CompletableFuture.completedFuture(shard.cluster()
-                                .getTimeService()
-                                .getClusterClock()
-                                .getReportedWallMicros()));
+                        (_, _) ->
+                                CompletableFuture.completedFuture(createReport().minWallMicros()));
+    }
+
+    private ClockReport createReport() {
+        TimeService time = shard.cluster().getTimeService();
+        // A confirmation that arrives between the two readings must not make the older time look certain.
+        boolean wasUncertain = time.getUncertaintyMicros() > 0;
+        long minWallMicros = time.getClusterClock().getReportedWallMicros();
+        return new ClockReport(minWallMicros, wasUncertain || time.getUncertaintyMicros() > 0);
     }
 
     /**
@@ -208,14 +228,32 @@ public final class PauseGuard {
         }
         // The range with the shard's own index belongs to this shard, and spreads the shards over the peer's.
         int range = shard.rpc().getLocalEndpoint().shard();
-        var call =
-                shard.rpc().call(shard.metadata().get().getEndpoint(peer.id(), range), READ_CLOCK, true, timeoutNanos);
-        shard.loop().requireSuccess(call.handle((peerMinWallMicros, failure) -> {
-            if (failure == null && peerMinWallMicros != Long.MIN_VALUE) {
-                handleAnswer(exchangeIndex, peerMinWallMicros);
+        ClusterMetadata metadata = shard.metadata().get();
+        Endpoint target = metadata.getEndpoint(peer.id(), range);
+        CompletableFuture<ClockReport> call = metadata.isEnabled(ClusterFeature.CLOCK_REPORTS)
+                ? shard.rpc().call(target, REPORT_CLOCK, true, timeoutNanos)
+                : shard.rpc()
+                        .call(target, READ_CLOCK, true, timeoutNanos)
+                        .thenApply(micros -> new ClockReport(micros, false));
+        shard.loop().requireSuccess(call.handle((report, failure) -> {
+            if (failure == null && report.minWallMicros() != Long.MIN_VALUE) {
+                if (report.isUncertain()) {
+                    completeRefutedChecks(report.minWallMicros());
+                } else {
+                    handleAnswer(exchangeIndex, report.minWallMicros());
+                }
             }
             return null;
         }));
+    }
+
+    private void completeRefutedChecks(long peerMinWallMicros) {
+        // A waiter may add a check, which goes behind these.
+        for (int remainingCount = checks.size();
+                remainingCount > 0 && isClockBehind(checks.element().wallOriginMicros(), peerMinWallMicros);
+                remainingCount--) {
+            checks.remove().waiter().handleVerdict(Verdict.BEHIND);
+        }
     }
 
     private void handleAnswer(long exchangeIndex, long peerMinWallMicros) {

@@ -202,6 +202,25 @@ class ClientClockTest {
         assertThat(execute(QUORUM, INSERT_FIRST, errorMillis).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
     }
 
+    /** A peer that was paused too reports its time less the possible drift, which is then as old as the coordinator's. */
+    @Test
+    void blamesNoClientByTheTimeOfAnUncertainPeer() {
+        scenario.cluster.getNodes().stream()
+                .filter(node -> node != coordinator)
+                .forEach(node -> node.getProcess().pause());
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+        coordinator.getProcess().pause();
+        coordinator.getMachine().getClock().setRate(0, false);
+        scenario.simulation
+                .getNetwork()
+                .setDropFilter(message -> message.getRpcMethod().startsWith("gossip"));
+        scenario.simulation.runFor(Duration.ofMillis(2_500));
+        coordinator.getMachine().getClock().setRate(1, false);
+        scenario.cluster.getNodes().forEach(node -> node.getProcess().resume());
+
+        assertThat(execute(QUORUM, INSERT_FIRST, 0).error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-30_000, 30_000})
     void isolatedNodeRefusesSkewWithoutBlamingTheClient(long errorMillis) {

@@ -81,7 +81,7 @@ class ResumedMachineTest {
         requireSuccess(ConsistencyLevel.ALL, UPDATE);
         scenario.simulation
                 .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
+                .setDropFilter(message -> message.getRpcMethod().equals("replica.clockReport"));
         // The unanswered clock check of the write makes the node count as cut off, so the scan does not wait.
         assertThat(executeStatement(ConsistencyLevel.ONE, "INSERT INTO music.pairs (key) VALUES (2) USING TTL 60")
                         .error())
@@ -90,7 +90,7 @@ class ResumedMachineTest {
         requireSuccess(ConsistencyLevel.ONE, "SELECT value FROM music.pairs");
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
                 .isLessThan(Duration.ofMillis(50));
-        pauseWithClocks(message -> message.getRpcMethod().equals("replica.clock"));
+        pauseWithClocks(message -> message.getRpcMethod().equals("replica.clockReport"));
 
         requireRefusalWithoutErasure(client.execute(consistency, INSERT, scenario.getTimestamp()));
     }
@@ -116,7 +116,7 @@ class ResumedMachineTest {
         resumed.getMachine().getClock().setOffsetMicros(0);
         scenario.simulation
                 .getNetwork()
-                .setDropFilter(message -> message.getRpcMethod().equals("replica.clock"));
+                .setDropFilter(message -> message.getRpcMethod().equals("replica.clockReport"));
         scenario.simulation.runUntil(
                 () -> resumed.getDataNode().getCluster().getTimeService().isClockTrusted());
         assertThat(write).isNotDone();
