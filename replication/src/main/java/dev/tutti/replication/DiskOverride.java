@@ -21,7 +21,11 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Runs {@code tutti trust-disk} on one node. It records a possible data loss before that takes effect. Thread-safe. */
+/**
+ * Runs {@code tutti trust-disk} on one node. It records a possible data loss before that takes effect. Thread-safe.
+ *
+ * @param shards empty while the node's start waits for an epoch
+ */
 public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mode mode) {
     /** What the operator states. */
     public enum Mode {
@@ -45,7 +49,6 @@ public record DiskOverride(ClusterMember cluster, List<ShardContext> shards, Mod
 
     private static final String METADATA = "the node's metadata and votes";
 
-    /** @param shards empty while the node's start waits for an epoch */
     public CompletableFuture<OverrideReport> run() {
         return collectFromShards(shard -> shard.storageHealth()
                         .recoverDamagedBlocks()
