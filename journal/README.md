@@ -65,6 +65,7 @@
 - [Statements are ordered by the client's timestamp](design/statement-order.md)
 - [A status that says whether clients are served](design/status.md)
 - [The storage engine's memory structures](design/storage-engine.md)
+- [Monitoring that tells the truth](design/truthful-monitoring.md)
 - [Upgrades without a stop](design/upgrades.md)
 - [Frozen user-defined types](design/user-defined-types.md)
 - [Verifying copies under load](design/verify.md)

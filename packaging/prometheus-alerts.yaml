@@ -1,4 +1,5 @@
 # Example Prometheus rules. docs/runbook.md says what to do about each failure.
+# A range spans at least five minutes, because rate() needs two samples and Prometheus scrapes once a minute by default.
 groups:
   - name: tutti
     rules:
@@ -21,13 +22,17 @@ groups:
         annotations:
           summary: 'A move or catch-up makes no progress. `tutti status` names the nodes that it waits for.'
       - alert: TuttiLatencyHigh
-        expr: 'histogram_quantile(0.99, sum by (instance, kind, le) (rate(tutti_request_duration_seconds_bucket{kind!="other"}[1m]))) > 0.005'
+        expr: 'histogram_quantile(0.99, sum by (instance, kind, le) (rate(tutti_request_duration_seconds_bucket{kind!="other"}[5m]))) > 0.005'
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: 'p99 latency is above 5 ms.'
       - alert: TuttiRequestsFail
-        expr: 'sum by (instance) (rate(tutti_request_errors_total{error=~"unavailable|overloaded|server_error|.*_timeout|.*_failure"}[1m])) > 0.001 * sum by (instance) (rate(tutti_request_duration_seconds_count[1m]))'
+        # The second condition ends the alert with the failures, which stay in the range for five minutes.
+        expr: >-
+          sum by (instance) (rate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|.*_failure"}[5m]))
+          > 0.001 * sum by (instance) (rate(tutti_request_duration_seconds_count[5m]))
+          and sum by (instance) (irate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|.*_failure"}[5m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
@@ -98,3 +103,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'The certificate expires within 30 days. Renew it with `tutti init`.'
+      - alert: TuttiOpenFilesHigh
+        expr: 'process_open_fds{job="tutti"} > 0.6 * process_max_fds'
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'At 70% of its open files the node refuses new clients. Raise `ulimit -n`.'
+      - alert: TuttiSnapshotOld
+        expr: 'time() - tutti_snapshot_timestamp_seconds > 36 * 3600'
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'The last complete snapshot is over 36 hours old. Check the job that runs `tutti snapshot --metrics-file`.'

@@ -57,7 +57,7 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
                         List.of(this),
                         CompletableFuture::new,
                         node,
-                        (_, _, _, _, _) -> {})
+                        (_, _, _, _, _, _) -> {})
                 .openConnection(0, this);
         send(client.encode(1, new Startup()));
     }

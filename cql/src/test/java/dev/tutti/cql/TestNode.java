@@ -91,7 +91,7 @@ final class TestNode implements Authenticator {
                 List.of(data),
                 () -> CompletableFuture.completedFuture(List.of()),
                 this,
-                (_, kind, error, _, description) -> observations.add(kind + " " + error + " " + description));
+                (_, kind, error, _, description, _) -> observations.add(kind + " " + error + " " + description));
     }
 
     void applyChange(MetadataChange change) {

@@ -49,7 +49,7 @@ class MetadataRecoveryTest {
             cluster.getNode(1).launch("--set=shards=5");
             TestCluster.awaitCondition("the status of the waiting node")
                     .untilAsserted(() -> cluster.runCommand(1, "status")
-                            .assertSuccess("waits for the metadata acceptors", "2 of 3 nodes down"));
+                            .assertSuccess("waits for the metadata acceptors", "down (2 of 3 nodes)"));
             cluster.runCommand(1, "trust-disk", "--not-restored").assertSuccess("its data is not trusted yet");
             cluster.runCommand(1, "recover-metadata", "--accept-data-loss").assertSuccess();
 

@@ -13,6 +13,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.ProcessState;
+import dev.tutti.server.api.RequestReport.SlowRequest;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.config.ConfigurationException;
 import dev.tutti.server.runtime.Sockets;
@@ -175,6 +176,17 @@ class TuttiServerTest {
             var status = admin.call(AdminEndpoint.STATUS);
             assertThat(status.hotPartitions().getFirst().table()).isEqualTo("k.t");
             assertThat(report.slowRequests().getFirst().statement()).contains("k.t");
+            Long expectedToken =
+                    session.execute("SELECT token(id) FROM k.t").one().getLong(0);
+            assertThat(report.slowRequests().getFirst().token()).isEqualTo(expectedToken);
+            assertThat(status.nodes().getFirst().report().traffic().slowRequests())
+                    .extracting(SlowRequest::token)
+                    .contains(expectedToken);
+            waitUntil(() -> {
+                session.execute("SELECT * FROM k.t");
+                return admin.call(AdminEndpoint.REQUESTS).slowRequests().stream()
+                        .anyMatch(request -> request.statement().equals("SELECT k.t") && request.token() == null);
+            });
             assertThat(report + " " + status).doesNotContain("private");
             assertThat(admin.call(AdminEndpoint.STATUS).total().servingCount()).isEqualTo(1);
             assertThat(fetchMetrics())
@@ -189,8 +201,8 @@ class TuttiServerTest {
     void exportsEveryMetricThatTheDocumentationAndAlertRulesName() throws IOException {
         String text = Files.readString(Path.of("../docs/monitoring.md"))
                 + Files.readString(Path.of("../packaging/prometheus-alerts.yaml"));
-        // This node has no certificate.
-        List<String> names = Pattern.compile("tutti_(?!certificate)[a-z_]+")
+        // This node has no certificate, and the snapshot command writes its own metric.
+        List<String> names = Pattern.compile("\\b(tutti|process|jvm)_(?!certificate|snapshot)[a-z_]+")
                 .matcher(text)
                 .results()
                 .map(MatchResult::group)

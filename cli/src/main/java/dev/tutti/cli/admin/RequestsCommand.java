@@ -5,40 +5,75 @@ import dev.tutti.cli.support.TextTable;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminJson;
-import dev.tutti.server.api.HotPartition;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
 import dev.tutti.server.api.RequestReport;
+import dev.tutti.server.api.RequestReport.SlowRequest;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Prints a {@link RequestReport}. */
-@Command(name = "requests", description = "Show a node's slow requests and the cluster's hot partitions.")
+@Command(name = "requests", description = "Show the cluster's slow requests and hot partitions.")
 public final class RequestsCommand extends AdminCommand {
+    private static final int MAX_LISTED_COUNT = 100;
+
     @Option(names = "--json", description = "Print JSON.")
     boolean json;
 
     @Override
     protected void run(AdminClient client, PrintWriter output) {
         RequestReport report = client.call(AdminEndpoint.REQUESTS);
-        List<HotPartition> hotPartitions = client.call(AdminEndpoint.STATUS).hotPartitions();
+        ClusterStatus status = client.call(AdminEndpoint.STATUS);
+        Map<String, List<SlowRequest>> requestsByOtherNode = collectOtherRequests(status);
         if (json) {
-            output.println(
-                    AdminJson.format(Map.of("slowRequests", report.slowRequests(), "hotPartitions", hotPartitions)));
+            output.println(AdminJson.format(Map.of(
+                    "slowRequests",
+                    report.slowRequests(),
+                    "slowRequestsByOtherNode",
+                    requestsByOtherNode,
+                    "hotPartitions",
+                    status.hotPartitions())));
             return;
         }
-        var slowRequests = new TextTable("slow request", "time", "latency", "outcome");
-        for (RequestReport.SlowRequest request : report.slowRequests()) {
-            slowRequests.addRow(
-                    request.statement(),
-                    Instant.ofEpochMilli(request.timeMillis()),
-                    Quantities.formatMicros(request.latencyMicros()),
-                    request.outcome());
-        }
+        var requestsByNode = new TreeMap<>(requestsByOtherNode);
+        requestsByNode.put(status.reportingAddress(), report.slowRequests());
+        var slowRequests = new TextTable("slow request", "token", "coordinator", "time", "latency", "outcome");
+        requestsByNode.entrySet().stream()
+                .flatMap(node -> node.getValue().stream().map(request -> Map.entry(node.getKey(), request)))
+                .sorted(Comparator.comparingLong(entry -> -entry.getValue().timeMillis()))
+                .limit(MAX_LISTED_COUNT)
+                .forEach(entry -> addRow(slowRequests, entry.getKey(), entry.getValue()));
         slowRequests.print(output);
         output.println();
-        StatusPrinter.printHotPartitions(hotPartitions, output);
+        StatusPrinter.printHotPartitions(status.hotPartitions(), output);
+    }
+
+    private static Map<String, List<SlowRequest>> collectOtherRequests(ClusterStatus status) {
+        var requestsByNode = new TreeMap<String, List<SlowRequest>>();
+        for (MemberStatus node : status.nodes()) {
+            List<SlowRequest> requests =
+                    node.report() == null ? null : node.report().traffic().slowRequests();
+            if (requests != null && !node.address().equals(status.reportingAddress())) {
+                requestsByNode.put(node.address(), requests);
+            }
+        }
+        return requestsByNode;
+    }
+
+    private static void addRow(TextTable table, String coordinator, SlowRequest request) {
+        table.addRow(
+                request.statement(),
+                Objects.toString(request.token(), "-"),
+                coordinator,
+                Instant.ofEpochMilli(request.timeMillis()),
+                Quantities.formatMicros(request.latencyMicros()),
+                request.outcome());
     }
 }

@@ -24,6 +24,7 @@ import java.util.stream.Stream;
 final class StatusPrinter {
     static final int MAX_LISTED_COUNT = 24;
     private static final int MAX_HOT_PARTITION_COUNT = 3;
+    private static final int MAX_CATCH_UP_COUNT = 6;
 
     private static final List<String> MEASUREMENT_HEADERS =
             List.of("requests/s", "failed/s", "p99", "repair lag", "hints", "tombstones", "data");
@@ -39,6 +40,9 @@ final class StatusPrinter {
     static void printStatus(ClusterStatus status, boolean listsAllNodes, PrintWriter output) {
         ClusterStatus.Summary total = status.total();
         output.println(status.verdict().headline());
+        if (status.verdict().agreement() != null) {
+            output.println(status.verdict().agreement());
+        }
         output.printf(
                 "%d of %s up, %d serving, at epoch %d and protocol version %d, as seen by %s.%n%n",
                 total.upCount(),
@@ -74,7 +78,13 @@ final class StatusPrinter {
             output.println();
         }
         moves.forEach(move -> output.println("Moving " + move + "."));
-        status.catchUps().forEach(catchUp -> output.println("Catching up " + describeTransfer(catchUp) + "."));
+        List<Transfer> catchUps = status.catchUps();
+        int listedCount = listsAllNodes ? catchUps.size() : Math.min(catchUps.size(), MAX_CATCH_UP_COUNT);
+        catchUps.subList(0, listedCount)
+                .forEach(catchUp -> output.println("Catching up " + describeTransfer(catchUp) + "."));
+        if (listedCount < catchUps.size()) {
+            output.println("(" + formatCount(catchUps.size() - listedCount, "more catch-up") + " with --nodes)");
+        }
         status.warnings().stream()
                 .limit(listsAllNodes ? Long.MAX_VALUE : MAX_LISTED_COUNT)
                 .forEach(warning -> output.println("Warning: " + warning));
@@ -90,7 +100,7 @@ final class StatusPrinter {
                 : ", about " + formatSeconds((double) Math.max(1, transfer.remainingSeconds())) + " left";
         return "%s: %s of %s, %s received%s"
                 .formatted(
-                        transfer.keyspace(),
+                        transfer.keyspace() + (transfer.address() == null ? "" : " on " + transfer.address()),
                         formatCount(transfer.completedRangeCount()),
                         formatCount(transfer.totalRangeCount(), "range"),
                         formatBytes(transfer.receivedBytes()),

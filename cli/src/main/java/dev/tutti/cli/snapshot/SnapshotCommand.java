@@ -41,9 +41,18 @@ public final class SnapshotCommand extends TransferCommand {
             description = "With --keyspace, save all roles, and not only those with a right on such a keyspace.")
     boolean savesRoles;
 
+    @Option(
+            names = "--metrics-file",
+            paramLabel = "FILE",
+            description =
+                    "Once the snapshot is complete, write its start time to this file, for Prometheus's textfile collector.")
+    @Nullable
+    Path metricsPath;
+
     @Override
     protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
         SnapshotDirectory target = getDirectory();
+        SnapshotMetricsFile metricsFile = metricsPath == null ? null : new SnapshotMetricsFile(metricsPath);
         Instant startTime = Instant.now();
         try (var nodes = new NodeClients(this::createClient)) {
             List<String> coordinators = listCoordinators(client.call(AdminEndpoint.STATUS));
@@ -72,6 +81,9 @@ public final class SnapshotCommand extends TransferCommand {
                                 .map(found ->
                                         "; the base was " + found.directory().root())
                                 .orElse(""));
+                if (metricsFile != null) {
+                    metricsFile.recordSnapshot(Instant.parse(complete.startTime()), complete.keyspaceNames());
+                }
             }
         }
     }

@@ -104,7 +104,7 @@ class DecommissionCommandTest {
                 .mapToObj(index -> createMember(index + 1, states[index]))
                 .toList();
         var summary = new ClusterStatus.Summary("rack1", states.length, states.length, 0, 0, 0, 0, 0, 0, 0, 0, 0);
-        var verdict = new ClusterStatus.Verdict(ClusterStatus.Severity.HEALTHY, "");
+        var verdict = new ClusterStatus.Verdict(ClusterStatus.Severity.HEALTHY, "", null);
         return new ClusterStatus(
                 "127.0.0.2",
                 epoch,

@@ -141,7 +141,7 @@ class RemoveNodeCommandTest {
                 ADDRESS,
                 1,
                 4,
-                new ClusterStatus.Verdict(ClusterStatus.Severity.OUTAGE, ""),
+                new ClusterStatus.Verdict(ClusterStatus.Severity.OUTAGE, "", null),
                 List.of(),
                 summary,
                 List.of(summary),

@@ -10,6 +10,7 @@ import dev.tutti.server.api.Transfer;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class StatusPrinterTest {
             true,
             false,
             1,
-            new NodeReport.Traffic(0, 0, 0, List.of()),
+            new NodeReport.Traffic(0, 0, 0, List.of(), List.of()),
             WATERMARK_MICROS,
             3000,
             0,
@@ -44,10 +45,12 @@ class StatusPrinterTest {
         StatusPrinter.printStatus(createStatus(1), false, new PrintWriter(output));
 
         assertThat(output.toString())
-                .contains("999 of 1,000 nodes up", "host0", "down", "999 more nodes", "1 of 4 ranges", "10.0 min left")
-                .startsWith("QUORUM is served.")
-                .contains("Catching up zolt: 2 of 4 ranges, 1.0 KiB received, stalled: no progress for 30 s.")
-                .doesNotContain("host1");
+                .contains(
+                        "999 of 1,000 nodes up", "10.0.0.0", "down", "999 more nodes", "1 of 4 ranges", "10.0 min left")
+                .startsWith("QUORUM is served.\nCopies agree up to 3 s ago.")
+                .contains(
+                        "Catching up zolt on 10.0.0.2: 2 of 4 ranges, 1.0 KiB received, stalled: no progress for 30 s.")
+                .doesNotContain("10.0.0.1");
     }
 
     @Test
@@ -69,12 +72,12 @@ class StatusPrinterTest {
                 .isFalse();
     }
 
-    private static ClusterStatus createStatus(int downCount) {
+    static ClusterStatus createStatus(int downCount) {
         int upCount = NODE_COUNT - downCount;
         var summary = new ClusterStatus.Summary("rack1", NODE_COUNT, upCount, upCount, upCount, 0, 0, 0, 0, 0, 0, 0);
         List<MemberStatus> nodes = IntStream.range(0, NODE_COUNT)
                 .mapToObj(index -> new MemberStatus(
-                        "host" + index,
+                        "10.0." + index / 256 + "." + index % 256,
                         null,
                         "rack1",
                         "NORMAL",
@@ -83,8 +86,9 @@ class StatusPrinterTest {
                         index >= downCount ? REPORT : null))
                 .toList();
         var move = new Transfer("zolt", 1, 4, 1024, 600, "");
-        var catchUp = new Transfer("zolt", 2, 4, 1024, 600, "no progress for 30 s");
-        var verdict = new ClusterStatus.Verdict(ClusterStatus.Severity.DEGRADED, "QUORUM is served.");
+        var catchUp = new Transfer("zolt", 2, 4, 1024, 600, "no progress for 30 s", "10.0.0.2");
+        var verdict = new ClusterStatus.Verdict(
+                ClusterStatus.Severity.DEGRADED, "QUORUM is served.", "Copies agree up to 3 s ago.");
         return new ClusterStatus(
                 "reporter",
                 1,
@@ -95,9 +99,9 @@ class StatusPrinterTest {
                 List.of(summary),
                 nodes,
                 List.of(),
-                0,
+                4,
                 List.of(move),
-                List.of(catchUp),
+                Collections.nCopies(downCount, catchUp),
                 List.of(),
                 List.of());
     }

@@ -151,12 +151,17 @@ public final class CqlShard {
     }
 
     void recordRequest(
-            RequestKind kind, @Nullable ErrorCode error, long startNanos, long runStartNanos, String description) {
+            RequestKind kind,
+            @Nullable ErrorCode error,
+            long startNanos,
+            long runStartNanos,
+            String description,
+            long token) {
         long nowNanos = loop.getClock().getMonotonicNanos();
         if (error == null && kind != RequestKind.OTHER) {
             admission.recordSuccess(nowNanos - runStartNanos, nowNanos);
         }
-        observer.recordRequest(index, kind, error, nowNanos - startNanos, description);
+        observer.recordRequest(index, kind, error, nowNanos - startNanos, description, token);
     }
 
     public void recordBackdatedWrite() {

@@ -3,6 +3,7 @@ package dev.tutti.cql.execution;
 import dev.tutti.cluster.schema.WriteGate;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ErrorCode;
@@ -31,6 +32,8 @@ public final class StatementContext {
     private QueryOptions options = QueryOptions.DEFAULT;
     private RequestKind kind = RequestKind.OTHER;
     private String description = DEFAULT_DESCRIPTION;
+    private long token = RequestObserver.NO_TOKEN;
+    private boolean hasAccessedPartition;
     private List<String> warnings = List.of();
     private int outdatedPlanCount;
     private boolean hasPassedClockCheck;
@@ -71,6 +74,12 @@ public final class StatementContext {
         kind = newKind;
         description = newDescription;
         session.noteRequest(newKind);
+    }
+
+    /** Records an access for the report of a slow request. A range scan passes {@link RequestObserver#NO_TOKEN}. */
+    public void recordAccess(long accessedToken) {
+        token = hasAccessedPartition && token != accessedToken ? RequestObserver.NO_TOKEN : accessedToken;
+        hasAccessedPartition = true;
     }
 
     RequestKind getKind() {
@@ -132,7 +141,7 @@ public final class StatementContext {
         session.getResponses().endFrame();
         session.addInFlightCount(-1);
         memory.release(false);
-        session.getShard().recordRequest(kind, error, arrivalNanos, attemptStartNanos, description);
+        session.getShard().recordRequest(kind, error, arrivalNanos, attemptStartNanos, description, token);
     }
 
     /** Passes a write through the shard's gate, which orders it by clientTimestampMicros. */

@@ -2,6 +2,7 @@ package dev.tutti.cql.read;
 
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
+import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.execution.ResultMemory;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.schema.PartitionSource;
@@ -45,6 +46,7 @@ final class ReservingStore implements PartitionSource {
 
     @Override
     public void read(ReadCommand command, @Nullable ReplicaBinding binding, RequestCallback<ReadResult> callback) {
+        attempt.getContext().recordAccess(command.key().token());
         int limitBytes = memory.getReadLimitBytes();
         long byteCount = limitBytes + sliceBytes;
         if (!memory.tryBeginRead(byteCount)) {
@@ -77,6 +79,7 @@ final class ReservingStore implements PartitionSource {
 
     @Override
     public void listPartitions(RangeScanCommand command, RequestCallback<PartitionPage> callback) {
+        attempt.getContext().recordAccess(RequestObserver.NO_TOKEN);
         if (!memory.tryHoldRangeScan(0) || !memory.tryBeginRead(rangeScanBytes)) {
             return;
         }

@@ -135,9 +135,11 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
         while (failure == null
                 && sentCount < mutations.size()
                 && sentCount - answeredCount < MAX_IN_FLIGHT_MUTATION_COUNT) {
+            Mutation mutation = mutations.get(sentCount++);
+            attempt.getContext().recordAccess(mutation.key().token());
             attempt.getShard()
                     .getDataService()
-                    .write(mutations.get(sentCount++), attempt.getTime(), getClockDependency(), consistency, this);
+                    .write(mutation, attempt.getTime(), getClockDependency(), consistency, this);
         }
         isSending = false;
         if (answeredCount == sentCount) {

@@ -49,6 +49,8 @@ record StatusReporter(
                         .ifPresent(moves::add);
                 pulls.getCatchUpProgress()
                         .describeProgress(definition.id(), definition.name(), context.getNowNanos())
+                        // A new keyspace has a backlog until its first rounds, although nothing was missed.
+                        .filter(_ -> computeLagMillis(keyspace, nowMicros) > getMinLagMillis())
                         .ifPresent(catchUps::add);
             }
         }

@@ -23,6 +23,7 @@ import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.Placement;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.config.NodeOptions;
+import dev.tutti.server.monitoring.JvmMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -197,7 +198,8 @@ final class AdminRoutes {
         var output = new ByteArrayOutputStream();
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         try {
-            writer.write(output, target.getMonitor().getMetrics().join());
+            writer.write(
+                    output, JvmMetrics.appendTo(target.getMonitor().getMetrics().join()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

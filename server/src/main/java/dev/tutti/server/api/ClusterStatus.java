@@ -2,6 +2,7 @@ package dev.tutti.server.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one node sees it, with what each member reported within the status timeout.
@@ -12,7 +13,7 @@ import java.util.List;
  * @param acceptors the addresses of the nodes that decide schema and ring changes
  * @param movingRangeCount the (keyspace, range) pairs whose move is decided and has not cut over
  * @param moves the bootstraps and rebuilds, summed by keyspace
- * @param catchUps the pulls of nodes that were away, summed by keyspace
+ * @param catchUps the pulls of nodes that were away, by node and keyspace, with the most remaining ranges first
  * @param hotPartitions summed over all coordinators, busiest first
  * @param warnings what needs an operator's attention, each with its remedy
  */
@@ -40,8 +41,14 @@ public record ClusterStatus(
         OUTAGE
     }
 
-    /** @param headline says first whether QUORUM is served */
-    public record Verdict(Severity severity, String headline) {}
+    /**
+     * @param headline says first whether QUORUM is served
+     * @param agreement says up to when the copies agree; null without a keyspace, and from an earlier release
+     */
+    public record Verdict(
+            Severity severity,
+            String headline,
+            @JsonProperty(required = false) @Nullable String agreement) {}
 
     /**
      * Whether a keyspace's ranges have enough replicas for QUORUM. A node that did not report counts as absent.

@@ -1,6 +1,9 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tutti.server.api.RequestReport.SlowRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's summary of itself, small enough to collect from 1,000 nodes.
@@ -39,9 +42,14 @@ public record NodeReport(
      * @param requestsPerSecond the reads and writes that succeeded
      * @param failuresPerSecond those that were refused, timed out or failed, through no fault of the statement
      * @param p99Micros of those that were not refused
+     * @param slowRequests the latest few, of any period, newest first; null from an earlier release
      */
     public record Traffic(
-            long requestsPerSecond, long failuresPerSecond, long p99Micros, List<HotPartition> hotPartitions) {}
+            long requestsPerSecond,
+            long failuresPerSecond,
+            long p99Micros,
+            List<HotPartition> hotPartitions,
+            @JsonProperty(required = false) @Nullable List<SlowRequest> slowRequests) {}
 
     /** The ranges for which the node does not count toward a quorum, as by {@link java.util.BitSet#toByteArray}. */
     public record UnavailableRanges(int keyspaceId, byte[] unreadable, byte[] unwritable) {}

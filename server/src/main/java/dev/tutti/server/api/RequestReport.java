@@ -1,6 +1,8 @@
 package dev.tutti.server.api;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that stand out on one node.
@@ -11,6 +13,12 @@ public record RequestReport(List<SlowRequest> slowRequests) {
     /**
      * @param statement the verb and table, without values
      * @param outcome OK or the CQL error code
+     * @param token that of the only partition; null for a scan, for several partitions, and from an earlier release
      */
-    public record SlowRequest(long timeMillis, String statement, long latencyMicros, String outcome) {}
+    public record SlowRequest(
+            long timeMillis,
+            String statement,
+            long latencyMicros,
+            String outcome,
+            @JsonProperty(required = false) @Nullable Long token) {}
 }

@@ -6,7 +6,6 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.ErrorCode;
-import dev.tutti.replication.convergence.ConvergenceStatus;
 import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.request.RequestStatistics;
@@ -67,8 +66,8 @@ final class NodeMetrics {
                 cluster.getMetadata().listTablesInImportMode().size());
         collector.addTableMetrics(requests);
         collector.addQuorumMetrics(cluster);
-        collector.addTransferMetrics("move", ConvergenceStatus::moves);
-        collector.addTransferMetrics("catch_up", ConvergenceStatus::catchUps);
+        collector.addTransferMetrics("move", node.listMoves());
+        collector.addTransferMetrics("catch_up", node.catchUps());
         collector.addProcessMetrics();
         collector.addLoopOverruns(threads.getOverruns().getTallies());
         collector.addGauge(
@@ -162,14 +161,11 @@ final class NodeMetrics {
         metrics.metricSnapshot(gauge.build());
     }
 
-    private void addTransferMetrics(String name, Function<ConvergenceStatus, List<ConvergenceStatus.Move>> selector) {
-        List<Transfer> transfers = node.listTransfers(selector);
+    private void addTransferMetrics(String name, List<Transfer> transfers) {
         addGauge(
                 name + "_remaining_ranges",
                 "Ranges that this node has yet to receive",
-                transfers.stream()
-                        .mapToInt(transfer -> transfer.totalRangeCount() - transfer.completedRangeCount())
-                        .sum());
+                transfers.stream().mapToInt(Transfer::countRemainingRanges).sum());
         addGauge(
                 name + "_remaining_seconds",
                 "Estimated time left, or -1 if unknown",

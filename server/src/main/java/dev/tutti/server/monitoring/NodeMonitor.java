@@ -41,6 +41,7 @@ public final class NodeMonitor {
     private final NodeThreads threads;
     private final Supplier<ServerFacts> serverFacts;
     private final MetricsHistory history = new MetricsHistory();
+    private final CatchUpTally catchUps = new CatchUpTally();
     private final long startNanos = System.nanoTime();
 
     /** @param serverFacts is called on the control loop, and must not block */
@@ -129,6 +130,10 @@ public final class NodeMonitor {
                                 TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos),
                                 requests.describeTraffic(node.getCluster().getMetadata()),
                                 shards,
+                                catchUps.updateCatchUps(shards.stream()
+                                        .map(shard -> NodeSample.convertTransfers(
+                                                shard.convergence().catchUps()))
+                                        .toList()),
                                 cluster),
                         loop);
     }

@@ -10,7 +10,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
 
 /** Everything that a node knows about itself at one time, from which reports and metrics are derived. */
@@ -19,6 +18,7 @@ record NodeSample(
         long uptimeSeconds,
         NodeReport.Traffic traffic,
         List<ShardStatus> shards,
+        List<Transfer> catchUps,
         MembershipStatus cluster) {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final long MAX_SILENT_CLOCK_LAG_MICROS = TimeUnit.SECONDS.toMicros(30);
@@ -72,21 +72,26 @@ record NodeSample(
                                 ranges.unreadable().toByteArray(),
                                 ranges.unwritable().toByteArray()))
                         .toList(),
-                listTransfers(ConvergenceStatus::moves),
-                listTransfers(ConvergenceStatus::catchUps),
+                listMoves(),
+                catchUps,
                 findWarnings().stream().distinct().limit(MAX_WARNING_COUNT).toList());
     }
 
-    List<Transfer> listTransfers(Function<ConvergenceStatus, List<ConvergenceStatus.Move>> selector) {
+    List<Transfer> listMoves() {
         return Transfer.combineByKeyspace(shards.stream()
-                .flatMap(shard -> selector.apply(shard.convergence()).stream())
+                .flatMap(shard -> convertTransfers(shard.convergence().moves()).stream()));
+    }
+
+    static List<Transfer> convertTransfers(List<ConvergenceStatus.Move> moves) {
+        return moves.stream()
                 .map(move -> new Transfer(
                         move.keyspace(),
                         move.completedRangeCount(),
                         move.totalRangeCount(),
                         move.receivedBytes(),
                         move.remainingSeconds(),
-                        move.idleSeconds() < STALL_SECONDS ? "" : "no progress for " + move.idleSeconds() + " s")));
+                        move.idleSeconds() < STALL_SECONDS ? "" : "no progress for " + move.idleSeconds() + " s"))
+                .toList();
     }
 
     private boolean isDiskFull() {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class RequestMonitor implements RequestObserver {
     private static final long SAMPLING_PERIOD_SECONDS = 2;
     private static final int MAX_SLOW_REQUEST_COUNT = 50;
+    private static final int MAX_REPORTED_SLOW_REQUEST_COUNT = 5;
     static final int MAX_HOT_PARTITION_COUNT = 10;
 
     /** A partition that was sampled less often may stand out by chance. */
@@ -97,7 +98,12 @@ public final class RequestMonitor implements RequestObserver {
 
     @Override
     public void recordRequest(
-            int shardIndex, RequestKind kind, @Nullable ErrorCode error, long latencyNanos, String description) {
+            int shardIndex,
+            RequestKind kind,
+            @Nullable ErrorCode error,
+            long latencyNanos,
+            String description,
+            long token) {
         ShardRecorder recorder = recorders[shardIndex];
         recorder.tally.recordRequest(kind, error, latencyNanos, description);
         if (latencyNanos > slowThresholdNanos
@@ -107,7 +113,8 @@ public final class RequestMonitor implements RequestObserver {
                     System.currentTimeMillis(),
                     description,
                     latencyNanos / 1_000,
-                    error == null ? "OK" : error.name()));
+                    error == null ? "OK" : error.name(),
+                    token == NO_TOKEN ? null : token));
         }
     }
 
@@ -128,7 +135,12 @@ public final class RequestMonitor implements RequestObserver {
         List<HotPartition> hotPartitions = hotPartitionRates.stream()
                 .flatMap(entry -> describePartition(metadata, entry.getKey(), entry.getValue()).stream())
                 .toList();
-        return new Traffic(requestsPerSecond, failuresPerSecond, p99Micros, hotPartitions);
+        return new Traffic(
+                requestsPerSecond,
+                failuresPerSecond,
+                p99Micros,
+                hotPartitions,
+                slowRequests.stream().limit(MAX_REPORTED_SLOW_REQUEST_COUNT).toList());
     }
 
     private static Optional<HotPartition> describePartition(

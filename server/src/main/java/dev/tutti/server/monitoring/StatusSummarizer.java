@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.NodeInfo;
+import dev.tutti.cluster.metadata.NodeState;
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.RangeTable;
 import dev.tutti.cluster.metadata.ReplicaSet;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -67,13 +69,11 @@ final class StatusSummarizer {
                         checkProtocolVersions(metadata).stream())
                 .flatMap(Function.identity())
                 .toList();
-        boolean hasStalledMove =
-                moves.stream().anyMatch(move -> !move.obstacle().isEmpty());
         return new ClusterStatus(
                 reportingAddress,
                 metadata.getEpoch(),
                 metadata.getProtocolVersion(),
-                Verdicts.judgeCluster(total, keyspaces, reports, hasStalledMove || !warnings.isEmpty()),
+                Verdicts.judgeCluster(total, keyspaces, members, moves, !warnings.isEmpty()),
                 keyspaces,
                 total,
                 racks,
@@ -81,7 +81,7 @@ final class StatusSummarizer {
                 acceptors,
                 metadata.countRanges(ReplicaSet::isMoving),
                 moves,
-                Transfer.combineByKeyspace(reports.stream().flatMap(report -> report.catchUps().stream())),
+                listCatchUps(members),
                 combineHotPartitions(reports, total),
                 warnings);
     }
@@ -99,34 +99,61 @@ final class StatusSummarizer {
         return reportsByNodeId;
     }
 
+    /** A sum over nodes would fall whenever one of them finished before another. */
+    private static List<Transfer> listCatchUps(List<MemberStatus> members) {
+        return members.stream()
+                .flatMap(member -> Stream.ofNullable(member.report())
+                        .flatMap(report -> report.catchUps().stream())
+                        .map(catchUp -> catchUp.withAddress(member.address())))
+                .sorted(Comparator.comparingInt(Transfer::countRemainingRanges).reversed())
+                .toList();
+    }
+
     /** A receiver that is absent reports nothing, so its part of a move comes from the metadata. */
     private static List<Transfer> listMoves(ClusterMetadata metadata, Map<Integer, NodeReport> reportsByNodeId) {
         var parts = new ArrayList<Transfer>();
         for (KeyspaceMetadata keyspace : metadata.getKeyspaces()) {
-            var absentAddresses = new TreeSet<String>();
-            int absentCount = 0;
-            int pendingBootstrapCount = 0;
+            List<Transfer> reportedParts = reportsByNodeId.values().stream()
+                    .flatMap(report -> report.moves().stream())
+                    .filter(move -> move.keyspace().equals(keyspace.name()))
+                    .toList();
+            boolean isStalled =
+                    reportedParts.stream().anyMatch(move -> !move.obstacle().isEmpty());
+            var awaitedAddresses = new TreeSet<String>();
+            int unreportedCount = 0;
             for (RangeTable.Run<ReplicaSet> run : keyspace.replicaSets().getRuns()) {
-                for (int nodeId : run.value().pendingBootstrap()) {
-                    pendingBootstrapCount += run.length();
-                    if (!reportsByNodeId.containsKey(nodeId)) {
-                        absentAddresses.add(metadata.requireNode(nodeId).address());
-                        absentCount += run.length();
+                ReplicaSet replicas = run.value();
+                if (!replicas.isMoving()) {
+                    continue;
+                }
+                for (int nodeId : replicas.members()) {
+                    NodeInfo node = metadata.requireNode(nodeId);
+                    NodeReport report = reportsByNodeId.get(nodeId);
+                    boolean isReceiver = replicas.needsBootstrap(nodeId);
+                    if (isReceiver
+                            && (report == null
+                                    || report.moves().stream()
+                                            .noneMatch(move -> move.keyspace().equals(keyspace.name())))) {
+                        unreportedCount += run.length();
+                    }
+                    if (report == null && node.state() != NodeState.REMOVING && (isReceiver || isStalled)) {
+                        awaitedAddresses.add(node.address());
                     }
                 }
             }
-            boolean isReported = reportsByNodeId.values().stream()
-                    .flatMap(report -> report.moves().stream())
-                    .anyMatch(move -> move.keyspace().equals(keyspace.name()));
-            if (absentCount > 0) {
-                String obstacle = "waiting for " + abbreviate(List.copyOf(absentAddresses), MAX_ADDRESSES_PER_WARNING);
-                parts.add(new Transfer(keyspace.name(), 0, absentCount, 0, -1, obstacle));
-            } else if (pendingBootstrapCount > 0 && !isReported) {
-                parts.add(new Transfer(keyspace.name(), 0, pendingBootstrapCount, 0, -1, ""));
+            if (unreportedCount > 0 || !awaitedAddresses.isEmpty()) {
+                parts.add(new Transfer(keyspace.name(), 0, unreportedCount, 0, -1, describeWait(awaitedAddresses)));
             }
+            parts.addAll(reportedParts);
         }
-        reportsByNodeId.values().forEach(report -> parts.addAll(report.moves()));
         return Transfer.combineByKeyspace(parts.stream());
+    }
+
+    private static String describeWait(Set<String> addresses) {
+        return addresses.isEmpty()
+                ? ""
+                : "waiting for " + abbreviate(List.copyOf(addresses), MAX_ADDRESSES_PER_WARNING)
+                        + "; start a node that is down, or give it up with `tutti remove-node`";
     }
 
     /** A partition is hot in relation to a node's load, not the cluster's, because only its replicas bear it. */
@@ -216,7 +243,7 @@ final class StatusSummarizer {
                 reports.stream().mapToLong(NodeReport::dataBytes).sum());
     }
 
-    private static List<NodeReport> getReports(List<MemberStatus> members) {
+    static List<NodeReport> getReports(List<MemberStatus> members) {
         return members.stream()
                 .map(MemberStatus::report)
                 .filter(Objects::nonNull)
@@ -241,6 +268,9 @@ final class StatusSummarizer {
         NodeReport report = member.report();
         if (report != null) {
             return report.warnings();
+        }
+        if (Verdicts.isStartingToJoin(member)) {
+            return List.of();
         }
         return List.of(
                 member.isUp()

@@ -4,6 +4,7 @@ const POLL_PERIOD_MILLIS = 2000;
 const MAX_HISTORY_LENGTH = 900;
 const MAX_NODE_ROW_COUNT = 20;
 const MAX_REPORT_ROW_COUNT = 10;
+const MAX_SLOW_REQUEST_ROW_COUNT = 20;
 const MAX_LINK_COUNT = 5;
 const FETCH_TIMEOUT_MILLIS = 5000;
 const CATEGORY_BY_SEVERITY = { HEALTHY: "serving", DEGRADED: "attention", OUTAGE: "down" };
@@ -19,6 +20,20 @@ function createElement(tag, properties, ...children) {
   return element;
 }
 
+/** Shows the parts of message between backticks as code. */
+const renderMessage = (message) =>
+  message.split(/`([^`]+)`/).map((part, index) => (index % 2 === 1 ? createElement("code", {}, part) : part));
+
+/** Lets a long name wrap after a dot. */
+const renderName = (name) => createElement("span", {}, ...name.split(/(?<=\.)/).flatMap((part) => [part, createElement("wbr", {})]));
+
+function createNodeLink(address, text = address) {
+  const url = new URL(location.origin);
+  url.hostname = address.includes(":") ? `[${address}]` : address;
+  return createElement("a", { href: url.href }, text);
+}
+
+const formatTime = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 const formatCount = (count) => count.toLocaleString("en-US");
 const NO_VALUE = "–";
 const formatLatency = (micros) => (micros === 0 ? NO_VALUE : `${(micros / 1000).toFixed(1)} ms`);
@@ -36,6 +51,7 @@ function formatBytes(bytes) {
 
 function classifyNode({ isUp, report, membership }) {
   if (!isUp) return "down";
+  if (membership === "ADMITTED" && !report?.warnings.length) return "moving";
   if (report?.state !== "SERVING" || report.warnings.length > 0 || report.catchUps.length > 0) return "attention";
   return membership === "NORMAL" ? "serving" : "moving";
 }
@@ -45,7 +61,7 @@ function describeState({ isUp, report, membership }) {
   return (membership === "NORMAL" ? state : `${state}, ${membership}`).toLowerCase();
 }
 
-/** Replaces an element's content, unless that would clear a selection. The element is then dimmed as outdated. */
+/** Replaces an element's content, unless that would clear a selection. The element is then labelled as paused. */
 function renderContent(id, ...children) {
   const element = findElement(id);
   const selection = getSelection();
@@ -57,8 +73,11 @@ function renderContent(id, ...children) {
 
 /** Each column is [heading, function of a row, optional class]. */
 function renderTable(id, rows, columns) {
-  const createRow = (tag, getContent) =>
-    createElement("tr", {}, ...columns.map((column) => createElement(tag, { className: column[2] ?? "" }, getContent(column))));
+  const createRow = (tag, getContent) => createElement("tr", {}, ...columns.map((column) => {
+    const cell = createElement(tag, { className: column[2] ?? "" }, getContent(column));
+    cell.dataset.heading = column[0];
+    return cell;
+  }));
   renderContent(
     id,
     createElement("thead", {}, createRow("th", ([heading]) => heading)),
@@ -84,7 +103,7 @@ function createChart(id) {
       x: { range: (_, first, last) => [Math.min(first, last - 60), last] },
       y: { range: (_, __, max) => [0, Math.max(1, 1.2 * max)] },
     },
-    axes: [{ ...axis, size: 30, space: 90, values: (_, times) => times.map((time) => new Date(1000 * time).toLocaleTimeString("en-GB")) }, axis],
+    axes: [{ ...axis, size: 30, space: 90, values: (_, times) => times.map((time) => formatTime(1000 * time)) }, axis],
     series: [
       {},
       { label: "this node", stroke: "#808892", width: 2, points: { show: false } },
@@ -107,8 +126,9 @@ function renderVerdict(text, category) {
 
 function renderSummary({ verdict, total, warnings, reportingAddress, epoch, protocolVersion }) {
   renderVerdict(verdict.headline, CATEGORY_BY_SEVERITY[verdict.severity]);
+  renderContent("agreement", verdict.agreement ?? "");
   renderContent("source", `as seen by ${reportingAddress} at epoch ${epoch}, protocol version ${protocolVersion}`);
-  renderContent("warnings", ...warnings.map((warning) => createElement("li", {}, warning)));
+  renderContent("warnings", ...warnings.map((warning) => createElement("li", {}, ...renderMessage(warning))));
   renderContent("totals", ...SUMMARY_COLUMNS.map(([heading, getValue]) =>
     createElement("div", {}, createElement("dt", {}, heading), createElement("dd", {}, getValue(total)))));
 }
@@ -129,7 +149,7 @@ const SUMMARY_COLUMNS = [
 function renderKeyspaces(keyspaces) {
   const formatLoss = (share) => createElement("span", { className: share > 0 ? "label down" : "" }, formatShare(share));
   renderOptionalTable("keyspaces", keyspaces.toSorted((first, second) => first.spareCopyCount - second.spareCopyCount).slice(0, MAX_REPORT_ROW_COUNT), [
-    ["Keyspace", (keyspace) => keyspace.keyspace, "text"],
+    ["Keyspace", (keyspace) => keyspace.keyspace, "text name"],
     ["Cannot be read", (keyspace) => formatLoss(keyspace.unreadableShare)],
     ["Cannot be written", (keyspace) => formatLoss(keyspace.unwritableShare)],
     ["Copies to spare", (keyspace) => (keyspace.spareCopyCount < 0 ? NO_VALUE : keyspace.spareCopyCount)],
@@ -157,7 +177,7 @@ function renderNodes(nodes) {
   const readReport = (field, format) => (node) => (node.report ? format(node.report[field]) : NO_VALUE);
   const readTraffic = (field, format) => readReport("traffic", (traffic) => format(traffic[field]));
   renderTable("nodes", matches.slice(0, MAX_NODE_ROW_COUNT), [
-    ["Address", (node) => node.address, "text"],
+    ["Address", (node) => createNodeLink(node.address), "text"],
     ["Rack", (node) => node.rack, "text secondary"],
     ["State", (node) => createElement("span", { className: `label ${classifyNode(node)}` }, describeState(node)), "text"],
     ["Owns", (node) => formatShare(node.ownership), "secondary"],
@@ -177,51 +197,66 @@ function renderNodes(nodes) {
 
 function renderTransfers({ moves, catchUps }) {
   const describeOutlook = ({ obstacle, remainingSeconds }) => {
-    if (obstacle) return createElement("span", { className: "label down" }, `stalled: ${obstacle}`);
+    if (obstacle) return createElement("span", { className: "label down" }, ...renderMessage(`stalled: ${obstacle}`));
     return remainingSeconds < 0 ? "unknown" : formatDuration(1000 * Math.max(1, remainingSeconds));
   };
-  const transfers = [...moves.map((move) => ({ ...move, kind: "move" })), ...catchUps.map((catchUp) => ({ ...catchUp, kind: "catch-up" }))];
+  const transfers = [...moves.map((move) => ({ ...move, kind: "move" })), ...catchUps.slice(0, MAX_REPORT_ROW_COUNT).map((catchUp) => ({ ...catchUp, kind: `catch-up of ${catchUp.address}` }))];
   renderOptionalTable("transfers", transfers, [
-    ["Keyspace", (transfer) => `${transfer.keyspace}: ${transfer.kind}`, "text"],
+    ["Keyspace", (transfer) => `${transfer.keyspace}: ${transfer.kind}`, "text name"],
     ["Progress", (transfer) => createElement("progress", { max: transfer.totalRangeCount, value: transfer.completedRangeCount }), "text secondary"],
     ["Ranges", (transfer) => `${formatCount(transfer.completedRangeCount)} / ${formatCount(transfer.totalRangeCount)}`],
     ["Received", (transfer) => formatBytes(transfer.receivedBytes), "secondary"],
-    ["Remaining", describeOutlook],
+    ["Remaining", describeOutlook, "outlook"],
   ]);
+  renderContent("transfer-count", catchUps.length > MAX_REPORT_ROW_COUNT
+    ? `The ${MAX_REPORT_ROW_COUNT} of ${formatCount(catchUps.length)} catch-ups with the most ranges left.`
+    : "");
 }
 
-function renderRequests({ hotPartitions }, { slowRequests }) {
+function renderRequests({ hotPartitions, nodes, reportingAddress }, { slowRequests }) {
   renderOptionalTable("hot-partitions", hotPartitions, [
-    ["Table", (partition) => partition.table, "text"],
+    ["Table", (partition) => renderName(partition.table), "text name"],
     ["Token", (partition) => partition.token],
     ["Requests/s", (partition) => formatCount(partition.requestsPerSecond)],
-    ["Replicas", (partition) => partition.replicas.join(", "), "wrapping"],
+    ["Replicas", (partition) => createElement("span", {}, ...partition.replicas.flatMap((address) => [", ", createNodeLink(address)]).slice(1)), "wrapping"],
   ]);
-  renderOptionalTable("slow-requests", slowRequests.slice(0, MAX_REPORT_ROW_COUNT), [
-    ["Time", (request) => new Date(request.timeMillis).toLocaleTimeString("en-GB"), "text"],
-    ["Statement", (request) => request.statement, "text"],
+  const latestRequests = nodes
+    .flatMap(({ address, report }) =>
+      (address === reportingAddress ? slowRequests : (report?.traffic.slowRequests ?? [])).map((request) => ({ ...request, address })))
+    .sort((first, second) => second.timeMillis - first.timeMillis);
+  renderOptionalTable("slow-requests", latestRequests.slice(0, MAX_SLOW_REQUEST_ROW_COUNT), [
+    ["Statement", (request) => renderName(request.statement), "text name"],
+    ["Token", (request) => request.token ?? NO_VALUE],
+    ["Coordinator", (request) => createNodeLink(request.address), "text"],
+    ["Time", (request) => formatTime(request.timeMillis), "text"],
     ["Outcome", (request) => request.outcome, "text"],
     ["Latency", (request) => formatLatency(request.latencyMicros)],
   ]);
 }
 
-/** Hides every figure, because none is current, and links to the pages of nodes that were up. */
-function renderLostContact(error, nodes, lostAddress) {
-  renderVerdict(`No status from this node (${error.message}). The cluster's state is unknown.`, "down");
-  const createLink = ({ address }) => {
-    const url = new URL(location.origin);
-    url.hostname = address.includes(":") ? `[${address}]` : address;
-    return createElement("a", { href: url.href }, address);
-  };
-  const others = nodes.filter((node) => node.isUp && node.address !== lostAddress).slice(0, MAX_LINK_COUNT);
-  renderContent("other-nodes", others.length > 0 ? "Ask another node:" : "", ...others.flatMap((node) => [" ", createLink(node)]));
+/** Returns the nodes that were up, from the other racks in turn. The lost node's rack comes last, since it may be lost too. */
+function rankAlternatives(nodes, lostAddress) {
+  const lostRack = nodes.find((node) => node.address === lostAddress)?.rack;
+  const racks = Map.groupBy(nodes.filter((node) => node.report && node.address !== lostAddress), (node) => node.rack);
+  return [...racks.values()]
+    .flatMap((rack) => rack.map((node, index) => ({ ...node, rank: node.rack === lostRack ? nodes.length + index : index })))
+    .sort((first, second) => first.rank - second.rank);
+}
+
+/** Hides every figure, because none is current, and links to the pages of other nodes. */
+function renderLostContact(error, nodes, lostAddress, lastContactMillis) {
+  const lastContact = lastContactMillis === null ? "" : ` The last contact was on ${new Date(lastContactMillis).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "medium" })}.`;
+  renderVerdict(`No status from this node (${error.message}). The cluster's state is unknown.${lastContact}`, "down");
+  const links = rankAlternatives(nodes, lostAddress).slice(0, MAX_LINK_COUNT)
+    .map(({ address, rack }) => createNodeLink(address, `${address} in ${rack}`));
+  renderContent("other-nodes", links.length > 0 ? "Ask another node:" : "", ...links);
 }
 
 async function fetchJson(path) {
   // A URL built from the origin carries no credentials of the page's URL, which fetch would refuse.
   const response = await fetch(`${location.origin}/api/${path}`, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLIS) });
   // A token has 64 bits, which a JavaScript number would round.
-  const body = JSON.parse(await response.text(), (key, value, context) => (key === "token" ? (context?.source ?? value) : value));
+  const body = JSON.parse(await response.text(), (key, value, context) => (key === "token" && value !== null ? (context?.source ?? value) : value));
   if (!response.ok) throw new Error(body.error);
   return body;
 }
@@ -239,6 +274,7 @@ function renderCharts({ total }, { samples }) {
 
 let latestNodes = [];
 let latestAddress = "";
+let lastContactMillis = null;
 
 async function refreshPage() {
   let isCurrent = false;
@@ -246,6 +282,7 @@ async function refreshPage() {
     const [status, requests, history] = await Promise.all(["status", "requests", "history"].map(fetchJson));
     latestNodes = status.nodes;
     latestAddress = status.reportingAddress;
+    lastContactMillis = Date.now();
     renderSummary(status);
     renderTransfers(status);
     renderKeyspaces(status.keyspaces);
@@ -255,7 +292,7 @@ async function refreshPage() {
     renderCharts(status, history);
     isCurrent = true;
   } catch (error) {
-    renderLostContact(error, latestNodes, latestAddress);
+    renderLostContact(error, latestNodes, latestAddress, lastContactMillis);
   }
   document.querySelector("main").hidden = !isCurrent;
   findElement("source").hidden = !isCurrent;

@@ -37,7 +37,7 @@ class ReportCollectorTest {
                     simulation.addMachine(addresses.get(index)).startProcess();
             var collector = new ReportCollector(
                     new Rpc(process.getLoop(Endpoint.CONTROL_SHARD), process.getTransport(Endpoint.CONTROL_SHARD)));
-            var report = TestReports.createReport(new NodeReport.Traffic(index, 0, 0, List.of()));
+            var report = TestReports.createReport(new NodeReport.Traffic(index, 0, 0, List.of(), List.of()));
             collector.start(() -> CompletableFuture.completedFuture(report));
             processes.add(process);
             collectors.add(collector);

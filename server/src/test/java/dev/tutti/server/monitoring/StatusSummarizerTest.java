@@ -19,12 +19,14 @@ import dev.tutti.server.api.HotPartition;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.NodeReport.Traffic;
 import dev.tutti.server.api.ProcessState;
+import dev.tutti.server.api.Transfer;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusSummarizerTest {
-    private static final Traffic NO_TRAFFIC = new Traffic(0, 0, 0, List.of());
+    private static final Traffic NO_TRAFFIC = new Traffic(0, 0, 0, List.of(), List.of());
+    private static final String AGREEMENT = "Copies agree up to 4 s ago.";
     private static final NodeReport IDLE = createReport(NO_TRAFFIC);
 
     private final ClusterMetadata cluster = createCluster(6, 3);
@@ -32,17 +34,18 @@ class StatusSummarizerTest {
     @Test
     void tellsALostRackFromAnOutage() {
         assertThat(summarize(cluster, _ -> IDLE).verdict())
-                .isEqualTo(new Verdict(Severity.HEALTHY, "QUORUM is served."));
+                .isEqualTo(new Verdict(Severity.HEALTHY, "QUORUM is served.", AGREEMENT));
         assertThat(summarize(cluster, node -> node.id() % 3 == 0 ? null : IDLE).verdict())
                 .isEqualTo(new Verdict(
                         Severity.DEGRADED,
-                        "QUORUM is served. 2 of 6 nodes down. Some ranges cannot lose another copy."));
+                        "QUORUM is served. rack1 is down (2 of 6 nodes). Some ranges cannot lose another copy.",
+                        AGREEMENT));
         assertThat(summarize(cluster, node -> node.id() % 3 == 0 || node.id() == 1 ? null : IDLE)
                         .verdict())
-                .isEqualTo(
-                        new Verdict(
-                                Severity.OUTAGE,
-                                "QUORUM is not served: 50.0% of zolt cannot be read and 50.0% cannot be written. 3 of 6 nodes down."));
+                .isEqualTo(new Verdict(
+                        Severity.OUTAGE,
+                        "QUORUM is not served: 50.0% of zolt cannot be read and 50.0% cannot be written. rack1, 10.0.0.1 in rack2 are down (3 of 6 nodes).",
+                        "Whether all copies agree is unknown, because some are unreachable or not ready."));
     }
 
     @Test
@@ -63,7 +66,7 @@ class StatusSummarizerTest {
         assertThat(summarize(cluster, node -> node.id() == 1 ? IDLE : null)
                         .verdict()
                         .headline())
-                .endsWith("5 of 6 nodes down. If they are running, this node is the one that is cut off.");
+                .endsWith("down (5 of 6 nodes). If they are running, this node is the one that is cut off.");
     }
 
     @Test
@@ -82,12 +85,13 @@ class StatusSummarizerTest {
     @Test
     void reportsAnOutageIfNoNodeTakesRequestsOrRequestsFail() {
         NodeReport drained = createReport(ProcessState.DRAINED, NO_TRAFFIC, List.of(), List.of());
-        NodeReport overloaded = createReport(new Traffic(85, 15, 1_000, List.of()));
+        NodeReport overloaded = createReport(new Traffic(85, 15, 1_000, List.of(), List.of()));
 
         assertThat(summarize(cluster, _ -> drained).verdict().headline())
                 .startsWith("QUORUM is not served: no node takes requests.");
         assertThat(summarize(cluster, _ -> overloaded).verdict())
-                .isEqualTo(new Verdict(Severity.OUTAGE, "QUORUM has its replicas. 15.0% of the requests fail."));
+                .isEqualTo(new Verdict(
+                        Severity.OUTAGE, "QUORUM has its replicas. 15.0% of the requests fail.", AGREEMENT));
     }
 
     @Test
@@ -98,9 +102,62 @@ class StatusSummarizerTest {
         ClusterStatus status = summarize(joining, node -> node.id() == 7 ? null : IDLE);
 
         assertThat(status.moves()).singleElement().satisfies(move -> {
-            assertThat(move.obstacle()).isEqualTo("waiting for 10.0.0.7");
+            assertThat(move.obstacle()).startsWith("waiting for 10.0.0.7;");
             assertThat(move.totalRangeCount()).isEqualTo(status.movingRangeCount());
         });
+    }
+
+    @Test
+    void namesTheDeadSourceThatAStalledMoveWaitsFor() {
+        NodeReport stalled = TestReports.createIdleReport(
+                List.of(new Transfer("zolt", 9, 9, 0, -1, "no progress for 30 s")), 4_000, false);
+
+        ClusterStatus status =
+                summarize(apply(cluster, new RingChange.Decommission(6)), node -> node.id() == 6 ? null : stalled);
+
+        assertThat(status.verdict().headline()).contains("A move has stalled.");
+        assertThat(status.moves().getFirst().obstacle()).contains("waiting for 10.0.0.6", "tutti remove-node");
+    }
+
+    @Test
+    void namesAJoinerAndStaysHealthy() {
+        ClusterMetadata admitted = apply(cluster, new RingChange.Join(createCandidate(7, 3)));
+        NodeReport starting = createReport(ProcessState.STARTING, NO_TRAFFIC, List.of(), List.of());
+        String expectedHeadline = "QUORUM is served. 10.0.0.7 in rack2 is joining.";
+
+        assertThat(summarize(admitted, node -> node.id() == 7 ? starting : IDLE).verdict())
+                .isEqualTo(new Verdict(Severity.HEALTHY, expectedHeadline, AGREEMENT));
+        assertThat(summarize(apply(admitted, new RingChange.Activate(List.of(7))), _ -> IDLE)
+                        .verdict())
+                .isEqualTo(new Verdict(
+                        Severity.HEALTHY,
+                        expectedHeadline,
+                        "Copies agree up to 4 s ago, except those that are moving."));
+    }
+
+    @Test
+    void namesARackThatCatchesUpAndListsEachOfItsNodes() {
+        ClusterStatus status = summarize(
+                cluster,
+                node -> node.id() % 3 == 2
+                        ? createReport(
+                                ProcessState.SERVING,
+                                NO_TRAFFIC,
+                                List.of(),
+                                List.of(new Transfer("zolt", 10 - node.id(), 10, 0, 1, "")))
+                        : IDLE);
+
+        assertThat(status.verdict())
+                .isEqualTo(new Verdict(Severity.DEGRADED, "QUORUM is served. rack3 is catching up.", AGREEMENT));
+        assertThat(status.catchUps()).extracting(Transfer::address).containsExactly("10.0.0.5", "10.0.0.2");
+    }
+
+    @Test
+    void isDegradedByALagOfUnderAMinute() {
+        assertThat(summarize(cluster, _ -> TestReports.createIdleReport(List.of(), 42_000, false))
+                        .verdict())
+                .isEqualTo(new Verdict(
+                        Severity.DEGRADED, "QUORUM is served. Repair is behind.", "Copies agree up to 42 s ago."));
     }
 
     @Test
@@ -108,7 +165,11 @@ class StatusSummarizerTest {
         ClusterStatus status = summarize(
                 cluster,
                 node -> createReport(new Traffic(
-                        10_000, 0, 1_000, List.of(createPartition(0, 100), createPartition(node.id(), 100)))));
+                        10_000,
+                        0,
+                        1_000,
+                        List.of(createPartition(0, 100), createPartition(node.id(), 100)),
+                        List.of())));
 
         assertThat(status.hotPartitions()).containsExactly(createPartition(0, 600));
     }

@@ -52,14 +52,30 @@ public final class TestReports {
             NodeReport.Traffic traffic,
             List<NodeReport.UnavailableRanges> unavailableRanges,
             List<Transfer> catchUps) {
+        return createReport(state, traffic, unavailableRanges, List.of(), catchUps, 4_000, false);
+    }
+
+    public static NodeReport createIdleReport(List<Transfer> moves, long repairLagMillis, boolean isDiskFull) {
+        var traffic = new NodeReport.Traffic(0, 0, 0, List.of(), List.of());
+        return createReport(ProcessState.SERVING, traffic, List.of(), moves, List.of(), repairLagMillis, isDiskFull);
+    }
+
+    private static NodeReport createReport(
+            ProcessState state,
+            NodeReport.Traffic traffic,
+            List<NodeReport.UnavailableRanges> unavailableRanges,
+            List<Transfer> moves,
+            List<Transfer> catchUps,
+            long repairLagMillis,
+            boolean isDiskFull) {
         return new NodeReport(
                 state,
                 true,
-                false,
+                isDiskFull,
                 3_600,
                 traffic,
                 0,
-                4_000,
+                repairLagMillis,
                 0,
                 0,
                 300L << 30,
@@ -68,9 +84,9 @@ public final class TestReports {
                 0,
                 0,
                 unavailableRanges,
-                List.of(),
+                moves,
                 catchUps,
-                List.of());
+                isDiskFull ? List.of("the disk is full, so writes are refused; free space or add nodes") : List.of());
     }
 
     public static NodeReport createReport(NodeReport.Traffic traffic) {

@@ -86,7 +86,7 @@ public final class FrontEnds {
                         .toList(),
                 node.getDataNode()::estimateTableSizes,
                 new PlainAuthenticator(),
-                (_, _, _, _, _) -> {});
+                (_, _, _, _, _, _) -> {});
     }
 
     /** Stores passwords without hashing them. */
