@@ -8,6 +8,7 @@
 ## design
 
 - [Keeping other threads off the loops' processors](design/affinity.md)
+- [Aggregates, groups and JSON at the coordinator](design/aggregates-and-json.md)
 - [Anti-entropy rounds and transfers](design/anti-entropy.md)
 - [A fixed or a steered throttle](design/background-scheduler.md)
 - [Sorted runs of bounded files](design/bounded-files.md)

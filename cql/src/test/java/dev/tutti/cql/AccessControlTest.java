@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
@@ -118,6 +119,21 @@ class AccessControlTest {
 
         administrator.run("ALTER ROLE app WITH LOGIN = true");
         logIn("app", "secret");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            INSERT INTO ks.t JSON '{"k": 1}'       | MODIFY
+            SELECT JSON * FROM ks.t                | SELECT
+            SELECT max(k) FROM ks.t                | SELECT
+            SELECT count(k) FROM ks.t GROUP BY k   | SELECT
+            """)
+    void requiresPermissionsForJsonAndAggregates(String statement, String permission) {
+        TestClient client = logIn("app", "secret");
+        assertThat(client.getError(statement)).startsWith("UNAUTHORIZED");
+
+        administrator.run("GRANT " + permission + " ON KEYSPACE ks TO app");
+        client.run(statement);
     }
 
     @Test

@@ -43,6 +43,9 @@ class PagingTest {
                 "SELECT * FROM t LIMIT 23",
                 "SELECT * FROM t PER PARTITION LIMIT 3",
                 "SELECT DISTINCT k, s FROM t",
+                "SELECT k, count(*), max(c) FROM t GROUP BY k",
+                "SELECT k, c, count(v) FROM t GROUP BY k, c PER PARTITION LIMIT 3 LIMIT 17",
+                "SELECT JSON c, sum(c) FROM t WHERE k = 9 GROUP BY c ORDER BY c DESC",
                 "SELECT * FROM t WHERE k IN (9, 0, 4, 77, 5) PER PARTITION LIMIT 4 LIMIT 11",
                 "SELECT * FROM t WHERE k = 9 ORDER BY c DESC",
                 "SELECT * FROM t WHERE k = 9 AND c IN (1, 2, 3, 7, 8) ORDER BY c DESC LIMIT 3"
@@ -212,6 +215,10 @@ class PagingTest {
             SELECT s FROM t WHERE k = 1                                     | 0    | UPDATE t SET s = 1 WHERE k = 1
             SELECT count(*) FROM t                                          | 5000 | DELETE FROM t WHERE k = 1 AND c IN (0, 9009)
             SELECT c, count(*) FROM t WHERE k = 1                           | 5000 | DELETE FROM t WHERE k = 1
+            SELECT min(c), max(c), sum(c), avg(c) FROM t                    | 5000 | DELETE FROM t WHERE k = 1 AND c IN (0, 9009)
+            SELECT min(v), max(v), count(v) FROM t WHERE k = 1              | 5000 | UPDATE t SET v = '1' WHERE k = 1 AND c IN (-1, 9999)
+            SELECT c, sum(c) FROM t GROUP BY k                              | 5000 | DELETE FROM t WHERE k = 1 AND c IN (0, 9009)
+            SELECT v FROM t WHERE k IN (0, 1) GROUP BY k, c ORDER BY c      | 0    | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
             SELECT count(*) FROM t WHERE k = 1                              | 5000 | UPDATE t SET v = '1' WHERE k = 1 AND c IN (-1, 9999)
             SELECT c FROM t WHERE k = 1 AND v = '1' LIMIT 1 ALLOW FILTERING | 5000 | UPDATE t SET v = '1' WHERE k = 1 AND c IN (0, 9009)
             """)

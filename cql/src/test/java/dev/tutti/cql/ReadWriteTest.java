@@ -209,10 +209,9 @@ class ReadWriteTest {
             CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE java AS 'return 1;' | user-defined functions
             SELECT * FROM t WHERE v = 1 | filtering
             SELECT * FROM t WHERE k = 1 AND e CONTAINS 1 | filtering
-            SELECT JSON * FROM t | JSON
-            INSERT INTO t JSON '{}' | JSON
-            SELECT k FROM t GROUP BY k | GROUP BY
-            SELECT max(v) FROM t | function max
+            SELECT k FROM t GROUP BY k, floor(a, 2) | GROUP BY
+            SELECT writetime(m['a']) FROM t | collection's element
+            SELECT abs(v) FROM t | function abs
             BEGIN BATCH DELETE FROM t WHERE k = 1; DELETE FROM t WHERE k = 2; APPLY BATCH | logged batches
             ALTER KEYSPACE ks WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3, 'dc2': 3} | data center
             """)

@@ -56,7 +56,8 @@ modification: insert | update | delete;
 
 insert
     : INSERT INTO tableName
-      ('(' identifier (',' identifier)* ')' VALUES '(' expression (',' expression)* ')' | JSON remainder)
+      ('(' identifier (',' identifier)* ')' VALUES '(' expression (',' expression)* ')'
+      | JSON (json=STRING | marker) (defaultKeyword=IDENTIFIER (NULL | unsetKeyword=IDENTIFIER))?)
       condition? using?
     ;
 
@@ -80,7 +81,7 @@ batch: BEGIN (UNLOGGED | COUNTER)? BATCH using? (modification ';'?)* APPLY BATCH
 
 expression: operand (operators+=('+' | '-' | '*' | '/' | '%') operand)*;
 
-operand: ('(' type ')')? atom;
+operand: ('(' hints+=type ')')* atom;
 
 atom
     : literal                                                           # literalAtom
@@ -90,7 +91,12 @@ atom
     | '[' (expression (',' expression)*)? ']'                           # listAtom
     | '(' expression (',' expression)* ')'                              # tupleAtom
     | functionName '(' (star='*' | expression (',' expression)* (AS type)?)? ')' # functionAtom
-    | name=identifier ('.' fields+=identifier)* (subscript='[' expression ']')? # columnAtom
+    | name=identifier accessors+=accessor*                              # columnAtom
+    ;
+
+accessor
+    : '.' field=identifier
+    | '[' (first=expression (range='..' last=expression?)? | range='..' last=expression) ']'
     ;
 
 entry: key=expression (':' value=expression)?;
@@ -250,6 +256,10 @@ TYPES: 'types'; USER: 'user'; USERS: 'users'; VALUES: 'values';
 BOOLEAN: 'true' | 'false';
 STRING: '\'' (~'\'' | '\'\'')* '\'' | '$$' .*? '$$';
 INTEGER: '-'? DIGIT+;
+// In 1..2 the first dot does not belong to the number. A predicate in FLOAT would keep numbers out of the lexer's DFA.
+INTEGER_BEFORE_RANGE
+    : INTEGER '..' { _input.seek(_input.index() - 2); setCharPositionInLine(getCharPositionInLine() - 2); } -> type(INTEGER)
+    ;
 FLOAT: INTEGER ('.' DIGIT*)? ('e' [+-]? DIGIT+)?;
 HEX: '0x' HEX_DIGIT*;
 UUID: HEX4 HEX4 '-' HEX4 '-' HEX4 '-' HEX4 '-' HEX4 HEX4 HEX4;

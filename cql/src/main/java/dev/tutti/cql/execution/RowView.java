@@ -215,6 +215,10 @@ public final class RowView {
         return hasLiveStaticRow;
     }
 
+    public boolean isAtRegularRow() {
+        return isAtRegularRow;
+    }
+
     public byte[] copyRowKey() {
         return row.copyKey();
     }

@@ -35,6 +35,7 @@ public final class StatementAttempt {
     private long startNanos;
     private @Nullable PlanFence fence;
     private byte[] @Nullable [] values = QueryOptions.DEFAULT.values();
+    private byte[] @Nullable [] derivedValues = values;
     private @Nullable EvaluationBudget budget;
     private @Nullable ResultMemory resultMemory;
     private @Nullable RequestTime time;
@@ -81,7 +82,7 @@ public final class StatementAttempt {
         String name = QueryOptions.CONSISTENCY_NAMES.get(getOptions().consistencyCode());
         return switch (name) {
             case "ONE", "LOCAL_ONE" -> ConsistencyLevel.ONE;
-            case "QUORUM", "LOCAL_QUORUM" -> ConsistencyLevel.QUORUM;
+            case "QUORUM", "LOCAL_QUORUM", "EACH_QUORUM" -> ConsistencyLevel.QUORUM;
             case "TWO", "THREE", "ALL" -> ConsistencyLevel.valueOf(name);
             default -> throw CqlException.unsupported("consistency level " + name);
         };
@@ -104,6 +105,15 @@ public final class StatementAttempt {
 
     public byte @Nullable [] getValue(int variableIndex) {
         return values[variableIndex];
+    }
+
+    /** Sets what the statement has computed for its terms: the columns of INSERT JSON, or the results of aggregates. */
+    public void setDerivedValues(byte[] @Nullable [] newValues) {
+        derivedValues = newValues;
+    }
+
+    public byte @Nullable [] getDerivedValue(int index) {
+        return derivedValues[index];
     }
 
     public EvaluationBudget getBudget() {

@@ -12,7 +12,10 @@ import dev.tutti.cql.types.Literal;
 import dev.tutti.cql.types.Literal.Kind;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.antlr.v4.runtime.CharStreams;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between the leaves of the syntax tree and names or constants. */
@@ -42,10 +45,7 @@ public final class Syntax {
     /** Returns the column name that operand consists of, or null if it is anything else. */
     public static @Nullable String findColumnName(OperandContext operand) {
         AtomContext atom = operand.atom();
-        return operand.type() == null
-                        && atom instanceof ColumnAtomContext column
-                        && column.subscript == null
-                        && column.fields.isEmpty()
+        return operand.hints.isEmpty() && atom instanceof ColumnAtomContext column && column.accessors.isEmpty()
                 ? getName(column.name)
                 : null;
     }
@@ -67,7 +67,7 @@ public final class Syntax {
     }
 
     /** Removes the delimiters and escapes of a string or a quoted identifier. */
-    static String unquote(String text) {
+    public static String unquote(String text) {
         if (text.startsWith("$$")) {
             return text.substring(2, text.length() - 2);
         }
@@ -84,6 +84,17 @@ public final class Syntax {
         int tokenType = new CqlLexer(CharStreams.fromString(word)).nextToken().getType();
         var atn = CqlParser._ATN;
         return !atn.nextTokens(atn.ruleToStartState[CqlParser.RULE_identifier]).contains(tokenType);
+    }
+
+    /** Returns the text of tree as in the name of a result column, with a space after each comma and colon of a literal. */
+    public static String formatTokens(ParseTree tree) {
+        if (tree.getChildCount() == 0 || tree instanceof CqlParser.MarkerContext) {
+            String text = tree.getText();
+            return text.equals(",") || text.equals(":") ? text + " " : text;
+        }
+        return IntStream.range(0, tree.getChildCount())
+                .mapToObj(index -> formatTokens(tree.getChild(index)))
+                .collect(Collectors.joining());
     }
 
     public static String formatString(String text) {

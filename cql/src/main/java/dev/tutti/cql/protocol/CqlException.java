@@ -3,6 +3,7 @@ package dev.tutti.cql.protocol;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.bytes.MalformedDataException;
+import java.util.List;
 
 /** A request's failure, as the client receives it. Carries no stack trace, so that refusing is cheap. */
 public final class CqlException extends RuntimeException {
@@ -78,6 +79,15 @@ public final class CqlException extends RuntimeException {
         Wire.writeString(details, tableName);
         String name = tableName.isEmpty() ? "Keyspace " + keyspaceName : "Table " + keyspaceName + "." + tableName;
         return new CqlException(ErrorCode.ALREADY_EXISTS, name + " already exists", details.toByteArray());
+    }
+
+    /** Reports that a built-in function with one argument has refused its value. */
+    public static CqlException functionFailure(String functionName, String argumentType, String message) {
+        var details = new ByteWriter();
+        Wire.writeString(details, "system");
+        Wire.writeString(details, functionName);
+        Wire.writeStringList(details, List.of(argumentType));
+        return new CqlException(ErrorCode.FUNCTION_FAILURE, message, details.toByteArray());
     }
 
     public static CqlException unprepared(byte[] statementId) {

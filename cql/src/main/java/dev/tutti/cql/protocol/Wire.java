@@ -28,6 +28,10 @@ public final class Wire {
         return value == UNSET;
     }
 
+    public static byte[] getUnsetValue() {
+        return UNSET;
+    }
+
     public static String readString(ByteReader input) {
         return readUtf8(input, input.readUnsignedShort());
     }

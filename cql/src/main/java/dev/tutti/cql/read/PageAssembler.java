@@ -115,7 +115,7 @@ final class PageAssembler {
                     span.last(),
                     afterKey,
                     collector.getCapacity(),
-                    template.hasRowConditions() ? Integer.MAX_VALUE : template.partitionRowLimit(),
+                    template.mayReduceRows() ? Integer.MAX_VALUE : template.partitionRowLimit(),
                     attempt.getNowSeconds(),
                     collector.selection.unselectedColumnMask(),
                     ReadCommand.UNLIMITED_BYTES);
@@ -196,8 +196,9 @@ final class PageAssembler {
     private void startRangeScan(RangeScanCommand command) {
         isRangeScan = true;
         int rowLimit = Math.max(minRangeScanRowCount, collector.getCapacity());
-        minRangeScanRowCount =
-                template.filter() == null ? MIN_CONTINUED_RANGE_SCAN_ROW_COUNT : ReadTemplate.MIN_FILTERED_ROW_LIMIT;
+        minRangeScanRowCount = template.filter() == null && template.grouper() == null
+                ? MIN_CONTINUED_RANGE_SCAN_ROW_COUNT
+                : ReadTemplate.MIN_FILTERED_ROW_LIMIT;
         sendRangeScan(command.withRowLimit(rowLimit));
     }
 

@@ -67,7 +67,7 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
     PartitionCursor(PageAssembler page, PartitionKey key, boolean isSentFirst) {
         this.page = page;
         ReadTemplate template = page.template;
-        int rowLimit = template.hasRowConditions()
+        int rowLimit = template.mayReduceRows()
                 ? Math.max(page.collector.getCapacity(), ReadTemplate.MIN_FILTERED_ROW_LIMIT)
                 : Math.min(page.collector.getCapacity(), template.partitionRowLimit());
         command = new ReadCommand(
@@ -91,7 +91,7 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
     void resumeAt(PagingState state) {
         initialRowCount = state.partitionRowCount();
         rowCount = initialRowCount;
-        int rowLimit = page.template.hasRowConditions()
+        int rowLimit = page.template.mayReduceRows()
                 ? command.liveRowLimit()
                 : Math.clamp((long) page.template.partitionRowLimit() - rowCount, 1, command.liveRowLimit());
         command = command.resumeAt(state.boundary(), rowLimit);
@@ -139,7 +139,9 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
 
     /** Returns where the partition continues behind the collected rows, or null if it has no more. */
     byte @Nullable [] getBoundary() {
-        return boundary;
+        RowGrouper grouper = page.template.grouper();
+        // The next page reads an incomplete group again from its first row, so a paging state holds no aggregate.
+        return grouper != null && grouper.hasOpenGroup() ? getBoundaryBefore(grouper.getFirstRowKey()) : boundary;
     }
 
     PartitionKey getKey() {
@@ -216,6 +218,10 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
     /** Removes the partition's rows from the response, and makes firstRead the next read. */
     private Outcome startOver(ReadCommand firstRead) {
         page.collector.resetToMark();
+        RowGrouper grouper = page.template.grouper();
+        if (grouper != null) {
+            grouper.discardGroup();
+        }
         rowCount = initialRowCount;
         command = firstRead;
         return Outcome.NEEDS_READ;
@@ -230,7 +236,11 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
         RowView row = collector.row;
         row.open(template.table(), command, current.rows());
         RowFilter filter = template.filter();
+        RowGrouper grouper = template.grouper();
         if (filter != null && !filter.matchesPartition()) {
+            if (grouper != null) {
+                grouper.closeGroup();
+            }
             return null;
         }
         int firstRowIndex = examinedRowCount;
@@ -243,31 +253,55 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
             }
             if (rowIndex > firstRowIndex && budget.shouldEndStep()) {
                 examinedRowCount = collector.getCapacity() == 0 ? 0 : rowIndex;
-                return getBoundaryBefore(row);
+                return getBoundaryBefore(row.copyRowKey());
             }
             if (filter != null && !filter.matchesRow()) {
                 continue;
             }
-            if (collector.getCapacity() == 0) {
-                return getBoundaryBefore(row);
+            if (grouper != null && grouper.isPastGroup()) {
+                grouper.closeGroup();
+                countRow();
+                if (rowCount >= template.partitionRowLimit()) {
+                    break;
+                }
             }
-            collector.addRow();
-            rowCount = Math.min(rowCount + 1, Integer.MAX_VALUE - 1);
+            if (collector.getCapacity() == 0) {
+                return getBoundaryBefore(row.copyRowKey());
+            }
+            if (grouper == null) {
+                collector.addRow();
+                countRow();
+            } else {
+                grouper.addRow();
+            }
         }
         if (rowCount >= template.partitionRowLimit()) {
             return null;
         }
-        if (current.boundary() == null
-                && rowCount == 0
+        if (current.boundary() != null) {
+            return current.boundary();
+        }
+        if (rowCount == 0
                 && template.returnsStaticOnlyRow()
                 && !template.hasRowConditions()
                 && row.hasLiveStaticRow()) {
-            collector.addRow();
+            if (grouper == null) {
+                collector.addRow();
+            } else if (!grouper.hasOpenGroup()) {
+                grouper.addRow();
+            }
         }
-        return current.boundary();
+        if (grouper != null) {
+            grouper.closeGroup();
+        }
+        return null;
     }
 
-    private byte[] getBoundaryBefore(RowView row) {
-        return command.isReversed() ? RowKeys.computeSuccessor(row.copyRowKey()) : row.copyRowKey();
+    private void countRow() {
+        rowCount = Math.min(rowCount + 1, Integer.MAX_VALUE - 1);
+    }
+
+    private byte[] getBoundaryBefore(byte[] rowKey) {
+        return command.isReversed() ? RowKeys.computeSuccessor(rowKey) : rowKey;
     }
 }

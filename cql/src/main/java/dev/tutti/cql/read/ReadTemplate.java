@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param returnsStaticOnlyRow whether a partition with static values and no rows yields one row
  * @param filter null if every row that is read is returned; limits count only the rows that pass it
+ * @param grouper null without GROUP BY; with it, limits count groups
  */
 record ReadTemplate(
         Table table,
@@ -18,9 +19,15 @@ record ReadTemplate(
         boolean isReversed,
         int partitionRowLimit,
         boolean returnsStaticOnlyRow,
-        @Nullable RowFilter filter) {
-    /** The least row limit of a read or range scan whose rows are filtered, since few of them may match. */
+        @Nullable RowFilter filter,
+        @Nullable RowGrouper grouper) {
+    /** The least row limit of a read or range scan whose rows are filtered or grouped, since few rows may result. */
     static final int MIN_FILTERED_ROW_LIMIT = 1024;
+
+    /** Returns whether the limits do not tell how many rows of a partition must be read. */
+    boolean mayReduceRows() {
+        return grouper != null || hasRowConditions();
+    }
 
     boolean hasRowConditions() {
         return filter != null && filter.hasRowConditions();

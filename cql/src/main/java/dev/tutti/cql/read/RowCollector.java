@@ -1,12 +1,9 @@
 package dev.tutti.cql.read;
 
-import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.protocol.Wire;
-import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -40,6 +37,16 @@ abstract sealed class RowCollector {
 
     /** Adds the current row. */
     abstract void addRow();
+
+    /** Adds the row of a group whose results are published; sortKey is that of the group's first row. */
+    void addGroup(byte[] sortKey) {
+        addRow();
+    }
+
+    /** Returns the memory of the collected rows. */
+    long getHeldBytes() {
+        return buffer == null ? 0 : buffer.length();
+    }
 
     /** Remembers the rows of the finished partitions, for {@link #resetToMark}. */
     void setMark() {
@@ -145,40 +152,37 @@ abstract sealed class RowCollector {
         }
     }
 
-    /** Returns one row: the count, and for other selectors the values of the first row. */
-    static final class Count extends RowCollector {
-        private final byte[] @Nullable [] firstValues;
+    /** Returns one row, which aggregates all rows. */
+    static final class Total extends RowCollector {
+        private Aggregation aggregation;
+        private Aggregation markedAggregation;
 
-        Count(StatementAttempt attempt, Selection selection) {
+        Total(StatementAttempt attempt, Selection selection) {
             super(attempt, selection);
-            firstValues = new byte[selection.terms().length][];
+            aggregation = new Aggregation(attempt, selection.accumulators());
+            markedAggregation = aggregation.copy();
         }
 
         @Override
         void addRow() {
-            if (rowCount++ == 0) {
-                writeCurrentRow();
-                var input = new ByteReader(getBuffer().array());
-                Arrays.setAll(firstValues, _ -> Wire.readBytes(input));
-            }
+            aggregation.addRow(0);
+        }
+
+        @Override
+        void setMark() {
+            markedAggregation = aggregation.copy();
         }
 
         @Override
         void resetToMark() {
-            super.resetToMark();
-            if (rowCount == 0) {
-                Arrays.fill(firstValues, null);
-            }
+            aggregation = markedAggregation.copy();
         }
 
         @Override
         void respond(byte @Nullable [] pagingState) {
-            ByteWriter values = getBuffer().clear();
-            for (int index = 0; index < firstValues.length; index++) {
-                boolean isCount = Selection.COUNT.equals(selection.terms()[index]);
-                Wire.writeBytes(values, isCount ? Values.ofLong(rowCount) : firstValues[index]);
-            }
-            respondWith(1, values, null);
+            aggregation.publishResults();
+            writeCurrentRow();
+            respondWith(1, getBuffer(), null);
         }
     }
 
@@ -203,14 +207,23 @@ abstract sealed class RowCollector {
 
         @Override
         void addRow() {
+            addGroup(row.copyRowKeyPrefix(ordering.sortColumnCount()));
+        }
+
+        @Override
+        long getHeldBytes() {
+            return super.getHeldBytes() + entryBytes;
+        }
+
+        @Override
+        void addGroup(byte[] sortKey) {
             if (entries.size() == MAX_ROW_COUNT) {
                 throw CqlException.limitExceeded("Count of rows to sort", entries.size() + 1L, MAX_ROW_COUNT);
             }
             int offset = getBuffer().length();
             writeCurrentRow();
-            byte[] sortKey = row.copyRowKeyPrefix(ordering.sortColumnCount());
             entryBytes += ENTRY_OVERHEAD_BYTES + sortKey.length;
-            if (attempt.getResultMemory().tryHoldResponse(getBuffer().length() + entryBytes)) {
+            if (attempt.getResultMemory().tryHoldResponse(getHeldBytes())) {
                 entries.add(new Entry(sortKey, offset, getBuffer().length() - offset));
                 rowCount++;
             }

@@ -3,6 +3,7 @@ package dev.tutti.cql.read;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.StatementAttempt;
+import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.IntegerOrMarkerContext;
 import dev.tutti.cql.parser.CqlParser.OrderingContext;
 import dev.tutti.cql.parser.CqlParser.SelectContext;
@@ -22,6 +23,7 @@ import dev.tutti.cql.types.Values;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles a SELECT, and checks that its clauses fit together. */
@@ -34,9 +36,6 @@ public final class SelectCompiler {
             SelectContext select,
             BiFunction<Table, StatementAttempt, CompletableFuture<PartitionSource>> getSystemStore) {
         Table table = compilation.requireTable(select.tableName());
-        if (select.JSON() != null || select.GROUP() != null) {
-            throw CqlException.unsupported(select.JSON() != null ? "SELECT JSON" : "GROUP BY");
-        }
         TermCompiler terms = compilation.createTermCompiler(table);
         Selection selection = Selection.compile(terms, select);
         Restrictions restrictions = RestrictionCompiler.compile(terms, select.where(), select.ALLOW() != null);
@@ -48,8 +47,9 @@ public final class SelectCompiler {
         }
         Term perPartitionLimit = compileLimit(terms, select.perPartitionLimit, "[per_partition_limit]");
         boolean isSorted = select.ORDER() != null && restrictions.hasPartitionKeyIn();
-        if ((select.DISTINCT() != null || selection.hasCount()) && perPartitionLimit != null) {
-            throw CqlException.invalid("DISTINCT and COUNT allow no PER PARTITION LIMIT");
+        boolean isTotal = selection.hasAggregateFunction() && select.GROUP() == null;
+        if ((select.DISTINCT() != null || isTotal) && perPartitionLimit != null) {
+            throw CqlException.invalid("DISTINCT, and an aggregate without GROUP BY, allow no PER PARTITION LIMIT");
         }
         if (select.DISTINCT() != null && isSorted) {
             throw CqlException.invalid("DISTINCT allows no ORDER BY over several partitions");
@@ -65,6 +65,7 @@ public final class SelectCompiler {
                 selection.withReadColumns(filteredColumns),
                 restrictions,
                 compileOrdering(table, select.ordering(), restrictions),
+                compileGrouping(table, select, restrictions),
                 compileLimit(terms, select.limit, "[limit]"),
                 perPartitionLimit,
                 isSystemTable ? attempt -> getSystemStore.apply(table, attempt) : null);
@@ -89,6 +90,40 @@ public final class SelectCompiler {
         if (!restrictions.hasPartitionKey() && !selection.referencedColumns().containsAll(table.getPartitionKey())) {
             throw CqlException.invalid("SELECT DISTINCT must select all of " + table.getPartitionKey());
         }
+    }
+
+    /** Returns the number of clustering columns in which the rows of a group are equal, or NO_GROUPING. */
+    private static int compileGrouping(Table table, SelectContext select, Restrictions restrictions) {
+        if (select.GROUP() == null) {
+            return SelectPlan.NO_GROUPING;
+        }
+        List<Column> primaryKey = Stream.concat(table.getPartitionKey().stream(), table.getClustering().stream())
+                .toList();
+        int keyColumnCount = 0;
+        for (ExpressionContext expression : select.expression()) {
+            String name = Syntax.findColumnName(Syntax.getOnlyOperand(expression));
+            if (name == null) {
+                throw CqlException.unsupported("GROUP BY on anything but a column");
+            }
+            int index = primaryKey.indexOf(table.requireColumn(name));
+            if (index < keyColumnCount
+                    || !primaryKey.subList(keyColumnCount, index).stream().allMatch(restrictions::hasEquality)) {
+                throw CqlException.invalid("GROUP BY must follow the primary key " + primaryKey
+                        + ", and may skip only columns that = restricts");
+            }
+            keyColumnCount = index + 1;
+        }
+        int clusteringCount = keyColumnCount - table.getPartitionKey().size();
+        if (clusteringCount < 0) {
+            throw CqlException.invalid("GROUP BY needs the whole partition key " + table.getPartitionKey());
+        }
+        if (select.DISTINCT() != null && clusteringCount > 0) {
+            throw CqlException.invalid("SELECT DISTINCT cannot group by clustering columns");
+        }
+        // DISTINCT takes one row of each partition, so that row must be the whole first group.
+        return select.DISTINCT() == null
+                ? clusteringCount
+                : table.getClustering().size();
     }
 
     private static SelectPlan.Ordering compileOrdering(

@@ -30,6 +30,8 @@ final class SelectPlan implements Plan {
      */
     record Ordering(boolean isReversed, int sortColumnCount) {}
 
+    static final int NO_GROUPING = -1;
+
     private static final int NO_LIMIT = Integer.MAX_VALUE;
     private static final int KEY_OVERHEAD_BYTES = 64;
     private static final int BYTES_PER_SELECTOR = 128;
@@ -38,10 +40,13 @@ final class SelectPlan implements Plan {
     private final Selection selection;
     private final Restrictions restrictions;
     private final Ordering ordering;
+
+    /** The number of clustering columns in which the rows of a group are equal, or NO_GROUPING. */
+    private final int groupColumnCount;
+
     private final @Nullable Term limit;
     private final @Nullable Term perPartitionLimit;
     private final @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore;
-    private final boolean hasCount;
     private final TableAccess access;
     private final String description;
     private final Consumer<StatementAttempt> starter = this::start;
@@ -51,6 +56,7 @@ final class SelectPlan implements Plan {
             Selection selection,
             Restrictions restrictions,
             Ordering ordering,
+            int groupColumnCount,
             @Nullable Term limit,
             @Nullable Term perPartitionLimit,
             @Nullable Function<StatementAttempt, CompletableFuture<PartitionSource>> systemStore) {
@@ -61,7 +67,7 @@ final class SelectPlan implements Plan {
         this.limit = limit;
         this.perPartitionLimit = perPartitionLimit;
         this.systemStore = systemStore;
-        hasCount = selection.hasCount();
+        this.groupColumnCount = groupColumnCount;
         access = TableAccess.ofRead(table);
         description = "SELECT " + table;
     }
@@ -73,7 +79,11 @@ final class SelectPlan implements Plan {
 
     @Override
     public long estimateSchemaBytes() {
-        return (long) BYTES_PER_SELECTOR * selection.terms().length;
+        return (long) BYTES_PER_SELECTOR
+                * (Math.max(
+                                selection.terms().length,
+                                selection.referencedColumns().size())
+                        + selection.accumulators().size());
     }
 
     @Override
@@ -108,6 +118,7 @@ final class SelectPlan implements Plan {
     }
 
     private void start(StatementAttempt attempt, @Nullable PartitionSource systemContent) {
+        selection.checkVariables(attempt);
         int rowLimit = evaluateLimit(limit, attempt);
         int partitionRowLimit = evaluateLimit(perPartitionLimit, attempt);
         List<RowSlice> slices = restrictions.evaluateSlices(attempt);
@@ -123,8 +134,9 @@ final class SelectPlan implements Plan {
                     "Cannot page a query with both ORDER BY and IN on the partition key; disable paging");
         }
         RowCollector collector;
-        if (hasCount) {
-            collector = new RowCollector.Count(attempt, selection);
+        boolean isGrouped = groupColumnCount != NO_GROUPING;
+        if (selection.hasAggregateFunction() && !isGrouped) {
+            collector = new RowCollector.Total(attempt, selection);
         } else if (ordering.sortColumnCount() > 0) {
 
             partitionRowLimit = Math.min(partitionRowLimit, rowLimit);
@@ -139,7 +151,8 @@ final class SelectPlan implements Plan {
                 ordering.isReversed(),
                 partitionRowLimit,
                 !restrictions.hasClusteringRelation(),
-                restrictions.evaluateFilter(attempt));
+                restrictions.evaluateFilter(attempt),
+                isGrouped ? new RowGrouper(collector, groupColumnCount, ordering.sortColumnCount()) : null);
         var page = new PageAssembler(attempt, store, template, collector, state);
         if (restrictions.hasPartitionKey()) {
             List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);

@@ -17,14 +17,14 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.schema.TableDefinition;
+import dev.tutti.cql.term.Accumulator;
+import dev.tutti.cql.term.JsonTerms;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
 import dev.tutti.cql.term.TypedTerm;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
-import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,19 +34,23 @@ import java.util.stream.Stream;
 /**
  * The compiled selectors of a SELECT.
  *
- * @param terms one per result column; {@link #COUNT} stands for {@code COUNT(*)}
+ * @param terms one per result column
+ * @param variables the bind markers within the selectors
+ * @param accumulators the empty states of the aggregates, whose results the terms read instead of a row
+ * @param hasAggregateFunction whether a selector calls one; with GROUP BY there may be accumulators without
  * @param cellColumnIds per term, the id of the column if the term is just a column of one cell, else {@link #COMPUTED}
  * @param referencedColumns the table's columns that the terms read
  * @param unselectedColumnMask see {@link dev.tutti.core.data.ReadCommand}
  */
 record Selection(
         Term[] terms,
+        List<Term> variables,
+        List<Accumulator> accumulators,
+        boolean hasAggregateFunction,
         int[] cellColumnIds,
         ResultMetadata metadata,
         Set<Column> referencedColumns,
         long unselectedColumnMask) {
-    static final Term COUNT = _ -> Values.ofLong(0);
-
     private static final int COMPUTED = -1;
     private static final int MAX_SELECTOR_COUNT = 2 * TableDefinition.MAX_COLUMN_COUNT;
 
@@ -54,14 +58,16 @@ record Selection(
         Table table = compiler.getTable();
         var referencedColumns = new LinkedHashSet<Column>();
         var selectors = new ArrayList<TypedTerm>();
+        var accumulators = new ArrayList<Accumulator>();
+        boolean hasAggregateFunction =
+                select.selector().stream().anyMatch(selector -> TermCompiler.containsAggregate(selector.expression()));
+        TermCompiler selectorCompiler = compiler.createSelectorCompiler(
+                referencedColumns, hasAggregateFunction || select.GROUP() != null ? accumulators : null);
         if (select.star != null) {
-            referencedColumns.addAll(table.getColumns());
-            for (Column column : table.getColumns()) {
-                selectors.add(new TypedTerm(new Term.ColumnValue(column), column.type(), column.name()));
-            }
+            table.getColumns().forEach(column -> selectors.add(selectorCompiler.compileColumn(column)));
         }
         for (SelectorContext selector : select.selector()) {
-            TypedTerm term = compileSelector(compiler.allowColumns(referencedColumns), selector.expression());
+            TypedTerm term = compileSelector(selectorCompiler, selector.expression());
             compiler.addTypeCost(term.type());
             String name = selector.identifier() == null ? term.name() : Syntax.getName(selector.identifier());
             selectors.add(new TypedTerm(term.term(), term.type(), name));
@@ -69,11 +75,17 @@ record Selection(
         if (selectors.size() > MAX_SELECTOR_COUNT) {
             throw CqlException.limitExceeded("Selector count", selectors.size(), MAX_SELECTOR_COUNT);
         }
+        List<TypedTerm> results = select.JSON() == null
+                ? selectors
+                : List.of(new TypedTerm(JsonTerms.createRowEncoder(selectors), NativeType.TEXT, JsonTerms.COLUMN_NAME));
         return new Selection(
-                selectors.stream().map(TypedTerm::term).toArray(Term[]::new),
-                selectors.stream().mapToInt(Selection::getCellColumnId).toArray(),
+                results.stream().map(TypedTerm::term).toArray(Term[]::new),
+                compiler.getVariables().listDeclaredTerms(),
+                List.copyOf(accumulators),
+                hasAggregateFunction,
+                results.stream().mapToInt(Selection::getCellColumnId).toArray(),
                 new ResultMetadata(
-                        selectors.stream()
+                        results.stream()
                                 .map(selector -> ColumnSpec.of(table, selector.name(), selector.type()))
                                 .toList(),
                         computeVersion(table, referencedColumns, selectors, select.star != null)),
@@ -84,7 +96,8 @@ record Selection(
     /** Returns this selection with the values of columns read too, although they are not returned. */
     Selection withReadColumns(Collection<Column> columns) {
         long mask = unselectedColumnMask & computeUnselectedMask(columns);
-        return new Selection(terms, cellColumnIds, metadata, referencedColumns, mask);
+        return new Selection(
+                terms, variables, accumulators, hasAggregateFunction, cellColumnIds, metadata, referencedColumns, mask);
     }
 
     private static long computeUnselectedMask(Collection<Column> referencedColumns) {
@@ -124,13 +137,10 @@ record Selection(
     }
 
     private static TypedTerm compileSelector(TermCompiler compiler, ExpressionContext expression) {
-        String text = expression.getText();
-        if (text.equalsIgnoreCase("count(*)") || text.equalsIgnoreCase("count(1)")) {
-            return new TypedTerm(COUNT, NativeType.BIGINT, "count");
-        }
         TypedTerm term = compiler.compileIfTyped(expression);
         if (term == null) {
-            throw CqlException.invalid("Cannot infer the type of selector " + text + "; add a type hint such as (int)");
+            throw CqlException.invalid(
+                    "Cannot infer the type of selector " + expression.getText() + "; add a type hint such as (int)");
         }
         return term;
     }
@@ -142,8 +152,11 @@ record Selection(
                         .allMatch(column -> column.isStatic() || column.kind() == ColumnKind.PARTITION_KEY);
     }
 
-    boolean hasCount() {
-        return Arrays.asList(terms).contains(COUNT);
+    /** Refuses a malformed value of a selector's variable, even if no row will evaluate it. */
+    void checkVariables(StatementAttempt attempt) {
+        for (int index = 0; index < variables.size(); index++) {
+            var _ = variables.get(index).evaluate(attempt);
+        }
     }
 
     /** Appends the current row's values, or stops once attempt has ended. */

@@ -23,6 +23,12 @@ sealed interface ColumnCondition {
         return new Term.ColumnValue(getColumns().getFirst());
     }
 
+    default boolean isEqualityOn(Column column) {
+        return this instanceof Comparison(Restriction restriction)
+                && restriction.operator() == Restriction.Operator.EQUAL
+                && restriction.columns().contains(column);
+    }
+
     private static byte[] encodeStoredValue(CqlType type, byte[] value, StatementAttempt attempt) {
         byte[] encoded = type.toOrderedBytes(value);
         // Reading the value has been counted, but not what the encoding adds.

@@ -85,6 +85,13 @@ public final class Restrictions {
         return clusteringPrefix.hasEquality(column);
     }
 
+    /** Returns whether = restricts column, as a part of the key or as a filter. */
+    public boolean hasEquality(Column column) {
+        return partitionKey.hasEquality(column)
+                || clusteringPrefix.hasEquality(column)
+                || conditions.stream().anyMatch(condition -> condition.isEqualityOn(column));
+    }
+
     public List<Column> getFilteredColumns() {
         return conditions.stream()
                 .flatMap(condition -> condition.getColumns().stream())

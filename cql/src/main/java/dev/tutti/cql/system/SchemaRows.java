@@ -1,6 +1,7 @@
 package dev.tutti.cql.system;
 
 import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.TableMetadata.ColumnDrop;
 import dev.tutti.cluster.metadata.TableOptions;
 import dev.tutti.cluster.metadata.TypeMetadata.Field;
 import dev.tutti.cql.schema.Column;
@@ -13,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The rows of the system_schema tables. */
@@ -82,6 +85,20 @@ final class SchemaRows {
                 "kind", Values.ofText(column.kind().name().toLowerCase(Locale.ROOT)),
                 "position", Values.ofInt(column.position()),
                 "type", Values.ofText(column.type().toString()));
+    }
+
+    /** The metadata does not keep the kind and the type of a dropped column, so they are null. */
+    static Stream<Map<String, byte[]>> createDroppedColumnRows(SchemaCatalog catalog) {
+        return streamTables(catalog)
+                .flatMap(table -> table.getMetadata().columnDrops().stream()
+                        .collect(Collectors.toMap(ColumnDrop::name, ColumnDrop::getEarliestMicros, Math::max))
+                        .entrySet()
+                        .stream()
+                        .map(drop -> Map.of(
+                                "keyspace_name", Values.ofText(table.getKeyspaceName()),
+                                "table_name", Values.ofText(table.getName()),
+                                "column_name", Values.ofText(drop.getKey()),
+                                "dropped_time", Values.ofLong(TimeUnit.MICROSECONDS.toMillis(drop.getValue())))));
     }
 
     static Stream<Map<String, byte[]>> createTypeRows(SchemaCatalog catalog) {

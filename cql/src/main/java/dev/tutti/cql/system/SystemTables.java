@@ -102,6 +102,7 @@ public final class SystemTables {
             case "system_schema.tables" -> SchemaRows.createTableRows(getCatalog());
             case "system_schema.types" -> SchemaRows.createTypeRows(getCatalog());
             case "system_schema.columns" -> SchemaRows.createColumnRows(getCatalog());
+            case "system_schema.dropped_columns" -> SchemaRows.createDroppedColumnRows(getCatalog());
             default -> Stream.of();
         };
     }

@@ -29,7 +29,7 @@ public final class Compilation {
     }
 
     public TermCompiler createTermCompiler(Table table) {
-        return new TermCompiler(table, variables, budget, null);
+        return new TermCompiler(table, variables, budget);
     }
 
     /** Returns the keyspace that identifier names, or without one the connection's keyspace. */

@@ -11,7 +11,10 @@ import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.FunctionAtomContext;
 import dev.tutti.cql.parser.CqlParser.FunctionNameContext;
+import dev.tutti.cql.parser.CqlParser.LiteralAtomContext;
+import dev.tutti.cql.parser.CqlParser.OperandContext;
 import dev.tutti.cql.parser.Syntax;
+import dev.tutti.cql.parser.TypeResolver;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
@@ -19,23 +22,28 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Numbers;
+import dev.tutti.cql.types.ScalarFormat;
 import dev.tutti.cql.types.Temporals;
 import dev.tutti.cql.types.TimeUuids;
 import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.LongFunction;
-import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.tree.ParseTree;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles one call of a built-in scalar function. */
+/** Compiles one call of a built-in function. */
 final class FunctionCompiler {
     private static final Pattern TO_BLOB_PATTERN = Pattern.compile("([a-z]+)(?:asblob|_as_blob)");
     private static final Pattern FROM_BLOB_PATTERN = Pattern.compile("(?:blobas|blob_as_)([a-z]+)");
+    private static final Set<String> AGGREGATE_NAMES = Set.of("count", "min", "max", "sum", "avg");
 
     private final TermCompiler terms;
     private final FunctionAtomContext call;
@@ -46,7 +54,7 @@ final class FunctionCompiler {
         this.terms = terms;
         this.call = call;
         FunctionNameContext function = call.functionName();
-        name = function.TOKEN() == null ? Syntax.getName(function.name) : "token";
+        name = getFunctionName(call);
         if (function.keyspace != null && !Syntax.getName(function.keyspace).equals("system")) {
             throw CqlException.unsupported("user-defined functions");
         }
@@ -74,7 +82,11 @@ final class FunctionCompiler {
             case "maxtimeuuid", "max_timeuuid" -> compileTimeUuidBound(TimeUuids::createMaximum);
             case "writetime" -> compileCellProperty(NativeType.BIGINT, (cell, _) -> Values.ofLong(cell.timestamp()));
             case "ttl" -> compileCellProperty(NativeType.INT, FunctionCompiler::computeTtl);
-            default -> compileBlobConversion();
+            case "cast" -> compileCast();
+            case "tojson", "to_json" -> compileToJson();
+            case "fromjson", "from_json" ->
+                throw CqlException.invalid("Cannot infer the type of " + name + "; add a type hint such as (int)");
+            default -> AGGREGATE_NAMES.contains(name) ? compileAggregate() : compileBlobConversion();
         };
     }
 
@@ -101,13 +113,134 @@ final class FunctionCompiler {
         return argument;
     }
 
-    private static byte @Nullable [] evaluateArgument(Term argument, StatementAttempt attempt) {
-        byte[] value = argument.evaluate(attempt);
-        attempt.getBudget().addWork(value == null ? 0 : value.length);
-        if (Wire.isUnset(value)) {
-            throw CqlException.invalid("Invalid unset value for an argument of a function");
+    /** Compiles the only argument, which must have a type of its own. */
+    private TypedTerm compileTypedArgument(TermCompiler compiler) {
+        TypedTerm argument = compiler.compileIfTyped(call.expression(0));
+        if (argument == null) {
+            throw CqlException.invalid(
+                    "Cannot infer the type of the argument of " + name + "; add a type hint such as (int)");
         }
-        return value;
+        terms.addTypeCost(argument.type());
+        argumentNames.add(argument.name());
+        return argument;
+    }
+
+    /** Returns whether tree has a call of an aggregate function. */
+    static boolean containsAggregate(ParseTree tree) {
+        if (tree instanceof FunctionAtomContext call && AGGREGATE_NAMES.contains(getFunctionName(call))) {
+            return true;
+        }
+        return IntStream.range(0, tree.getChildCount()).anyMatch(index -> containsAggregate(tree.getChild(index)));
+    }
+
+    private static String getFunctionName(FunctionAtomContext call) {
+        FunctionNameContext function = call.functionName();
+        return function.TOKEN() == null ? Syntax.getName(function.name) : "token";
+    }
+
+    private TypedTerm compileAggregate() {
+        boolean isCount = name.equals("count");
+        if (!isCount && call.star != null) {
+            throw CqlException.syntax("Only count takes * as its argument, not " + name);
+        }
+        if (call.star == null) {
+            checkArgumentCount(1);
+        }
+        if (isCount && (call.star != null || isLiteral(call.expression(0)))) {
+            return new TypedTerm(terms.addAccumulator(new Accumulator.Count(null), name), NativeType.BIGINT, name);
+        }
+        TypedTerm argument = compileTypedArgument(terms.createRowCompiler());
+        Accumulator accumulator = switch (name) {
+            case "count" -> new Accumulator.Count(argument.term());
+            case "min", "max" -> new Accumulator.Extreme(argument.term(), argument.type(), name.equals("max"));
+            default -> createArithmetic(argument);
+        };
+        return createResult(terms.addAccumulator(accumulator, name), isCount ? NativeType.BIGINT : argument.type());
+    }
+
+    private static boolean isLiteral(ExpressionContext expression) {
+        OperandContext operand = Syntax.getOnlyOperand(expression);
+        return operand.hints.isEmpty() && operand.atom() instanceof LiteralAtomContext;
+    }
+
+    private Accumulator createArithmetic(TypedTerm argument) {
+        if (!(argument.type() instanceof NativeType type) || !Numbers.isNumeric(type)) {
+            throw CqlException.invalid(name + " takes a number, not a " + argument.type());
+        }
+        return type == NativeType.FLOAT || type == NativeType.DOUBLE
+                ? new Accumulator.FloatingPointSum(argument.term(), type, name.equals("avg"))
+                : new Accumulator.ExactSum(argument.term(), type, name.equals("avg"));
+    }
+
+    private TypedTerm compileToJson() {
+        checkArgumentCount(1);
+        TypedTerm argument = compileTypedArgument(terms);
+        return createResult(JsonTerms.createToJson(argument.term(), argument.type()), NativeType.TEXT);
+    }
+
+    /** Compiles a call of fromJson, whose type is that of its receiver; returns null for any other function. */
+    @Nullable
+    Term compileIfFromJson(CqlType receiverType) {
+        if (!name.equals("fromjson") && !name.equals("from_json")) {
+            return null;
+        }
+        checkArgumentCount(1);
+        TypedTerm argument = compileArgument(0, NativeType.TEXT);
+        TermCompiler.checkAssignable(argument.type(), "the argument of " + name, NativeType.TEXT);
+        return JsonTerms.createFromJson(argument.term(), receiverType);
+    }
+
+    private TypedTerm compileCast() {
+        if (call.type() == null || call.expression().size() != 1 || !terms.allowsColumns()) {
+            throw CqlException.syntax("CAST is a selector of the form CAST(value AS type)");
+        }
+        if (!(TypeResolver.resolveHint(call.type(), terms.getTable().getTypes()) instanceof NativeType target)) {
+            throw CqlException.syntax(
+                    "CAST converts only to a native type, not to " + call.type().getText());
+        }
+        TypedTerm argument = compileTypedArgument(terms);
+        if (argument.type() == target) {
+            return argument;
+        }
+        UnaryOperator<byte[]> convert = argument.type() instanceof NativeType source ? findCast(source, target) : null;
+        if (convert == null) {
+            throw CqlException.invalid(
+                    argument.name() + " of type " + argument.type() + " cannot be cast to " + target);
+        }
+        Term input = argument.term();
+        CqlType sourceType = argument.type();
+        Term term = attempt -> {
+            byte[] value = input.evaluateArgument(attempt);
+            if (value == null || (value.length == 0 && sourceType != NativeType.ASCII)) {
+                return null;
+            }
+            attempt.getBudget().addWork(Numbers.estimateCost(sourceType, value));
+            return convert.apply(value);
+        };
+        return new TypedTerm(term, target, "cast(" + argument.name() + " as " + target + ")");
+    }
+
+    private static @Nullable UnaryOperator<byte[]> findCast(NativeType source, NativeType target) {
+        if (source == NativeType.TIMESTAMP && (target == NativeType.BIGINT || target == NativeType.VARINT)) {
+            return findCast(NativeType.BIGINT, target);
+        }
+        if (source == NativeType.BIGINT && target == NativeType.DATE) {
+            return findCast(NativeType.TIMESTAMP, target);
+        }
+        return switch (target) {
+            case ASCII, TEXT ->
+                source == NativeType.TEXT || source == NativeType.BLOB || source == NativeType.DURATION
+                        ? null
+                        : value -> Values.ofText(ScalarFormat.formatValue(source, value));
+            case DATE, TIMESTAMP ->
+                source == NativeType.TIMEUUID || source == NativeType.DATE || source == NativeType.TIMESTAMP
+                        ? value -> encodeInstant(decodeInstant(value, source), target)
+                        : null;
+            default ->
+                Numbers.isNumeric(source) && Numbers.isNumeric(target)
+                        ? value -> Numbers.encode(target, Numbers.decodeOperand(source, value))
+                        : null;
+        };
     }
 
     private TypedTerm compileGenerator(Term generator, NativeType type) {
@@ -127,7 +260,7 @@ final class FunctionCompiler {
         return attempt -> {
             var values = new byte[arguments.size()][];
             for (int index = 0; index < values.length; index++) {
-                byte[] value = evaluateArgument(arguments.get(index), attempt);
+                byte[] value = arguments.get(index).evaluateArgument(attempt);
                 if (value == null) {
                     return null;
                 }
@@ -165,13 +298,17 @@ final class FunctionCompiler {
         if (!argumentTypes.contains(argument.type())) {
             throw CqlException.invalid(name + " takes one of " + argumentTypes + ", not a " + argument.type());
         }
-        ToLongFunction<byte[]> decodeMillis = switch (argument.type()) {
-            case NativeType.TIMEUUID -> TimeUuids::getUnixMillis;
-            case NativeType.DATE -> value -> Temporals.convertDateToMillis(Bytes.getInt(value, 0));
-            default -> value -> Bytes.getLong(value, 0);
-        };
+        CqlType argumentType = argument.type();
         return createConversion(
-                argument, value -> encodeInstant(decodeMillis.applyAsLong(value), resultType), resultType);
+                argument, value -> encodeInstant(decodeInstant(value, argumentType), resultType), resultType);
+    }
+
+    private static long decodeInstant(byte[] value, CqlType type) {
+        return switch (type) {
+            case NativeType.TIMEUUID -> TimeUuids.getUnixMillis(value);
+            case NativeType.DATE -> Temporals.convertDateToMillis(Bytes.getInt(value, 0));
+            default -> Bytes.getLong(value, 0);
+        };
     }
 
     /** Compiles a function such as intAsBlob or blob_as_int, which keeps the bytes, and refuses any other name. */
@@ -189,7 +326,7 @@ final class FunctionCompiler {
         TermCompiler.checkAssignable(argument.type(), "the argument of " + name, argumentType);
         Term input = argument.term();
         Term term = attempt -> {
-            byte[] value = evaluateArgument(input, attempt);
+            byte[] value = input.evaluateArgument(attempt);
             return value == null ? null : resultType.validate(value);
         };
         return createResult(term, resultType);
@@ -205,7 +342,7 @@ final class FunctionCompiler {
     private TypedTerm createConversion(TypedTerm argument, UnaryOperator<byte[]> convert, NativeType resultType) {
         Term input = argument.term();
         Term term = attempt -> {
-            byte[] value = evaluateArgument(input, attempt);
+            byte[] value = input.evaluateArgument(attempt);
             return value == null || value.length == 0 ? null : convert.apply(value);
         };
         return createResult(term, resultType);
@@ -226,7 +363,11 @@ final class FunctionCompiler {
     /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */
     private TypedTerm compileCellProperty(NativeType type, CellProperty property) {
         checkArgumentCount(1);
-        TypedTerm argument = terms.compileIfTyped(call.expression(0));
+        TypedTerm argument = terms.createRowCompiler().compileIfTyped(call.expression(0));
+        if (argument != null
+                && (argument.term() instanceof ElementTerms.Element || argument.term() instanceof ElementTerms.Slice)) {
+            throw CqlException.unsupported(name + " of a collection's element");
+        }
         if (argument == null || !(argument.term() instanceof Term.ColumnValue(Column column))) {
             throw CqlException.syntax("The argument of " + name + " must be a column");
         }
@@ -249,6 +390,9 @@ final class FunctionCompiler {
             Bytes.putInt(items.array(), 0, itemCount);
             return itemCount == 0 ? null : items.toByteArray();
         };
-        return new TypedTerm(term, isMultiCell ? CollectionType.listOf(type) : type, name + "(" + column.name() + ")");
+        return new TypedTerm(
+                terms.readFromRow(term),
+                isMultiCell ? CollectionType.listOf(type) : type,
+                name + "(" + column.name() + ")");
     }
 }

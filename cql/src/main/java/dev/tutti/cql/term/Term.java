@@ -40,6 +40,16 @@ public interface Term {
         return value;
     }
 
+    /** Returns the value as the argument of a function, refusing unset, and counts the work of reading it. */
+    default byte @Nullable [] evaluateArgument(StatementAttempt attempt) {
+        byte[] value = evaluate(attempt);
+        attempt.getBudget().addWork(value == null ? 0 : value.length);
+        if (Wire.isUnset(value)) {
+            throw CqlException.invalid("Invalid unset value for an argument of a function");
+        }
+        return value;
+    }
+
     /** Counts an item or component of a literal that is being built, and returns the bytes that it holds. */
     private static long holdPart(StatementAttempt attempt, byte @Nullable [] value) {
         long byteCount = (long) Integer.BYTES + (value == null ? 0 : value.length);
@@ -69,6 +79,14 @@ public interface Term {
             }
             attempt.getBudget().addWork((long) value.length * (type instanceof NativeType ? 1 : COMPOSITE_COST_FACTOR));
             return type.validate(value);
+        }
+    }
+
+    /** One of the values that the statement has passed to {@link StatementAttempt#setDerivedValues}. */
+    record DerivedValue(int index) implements Term {
+        @Override
+        public byte @Nullable [] evaluate(StatementAttempt attempt) {
+            return attempt.getDerivedValue(index);
         }
     }
 

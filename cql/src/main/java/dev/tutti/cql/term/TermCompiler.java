@@ -1,12 +1,12 @@
 package dev.tutti.cql.term;
 
+import dev.tutti.cql.parser.CqlParser.AccessorContext;
 import dev.tutti.cql.parser.CqlParser.AtomContext;
 import dev.tutti.cql.parser.CqlParser.BracedAtomContext;
 import dev.tutti.cql.parser.CqlParser.ColumnAtomContext;
 import dev.tutti.cql.parser.CqlParser.EntryContext;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.FunctionAtomContext;
-import dev.tutti.cql.parser.CqlParser.IdentifierContext;
 import dev.tutti.cql.parser.CqlParser.IntegerOrMarkerContext;
 import dev.tutti.cql.parser.CqlParser.ListAtomContext;
 import dev.tutti.cql.parser.CqlParser.LiteralAtomContext;
@@ -15,6 +15,8 @@ import dev.tutti.cql.parser.CqlParser.MarkerContext;
 import dev.tutti.cql.parser.CqlParser.NullAtomContext;
 import dev.tutti.cql.parser.CqlParser.OperandContext;
 import dev.tutti.cql.parser.CqlParser.TupleAtomContext;
+import dev.tutti.cql.parser.CqlParser.TypeContext;
+import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.parser.TypeResolver;
 import dev.tutti.cql.protocol.CqlException;
@@ -30,6 +32,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -44,19 +47,70 @@ public final class TermCompiler {
     /** Collects the columns that selectors refer to; null where columns are not allowed. */
     private final @Nullable Set<Column> referencedColumns;
 
+    /** Collects the aggregates of a SELECT that has any, or GROUP BY; null where aggregates are not allowed. */
+    private final @Nullable List<Accumulator> accumulators;
+
     /** An operand within n hints is compiled n + 1 times. Checking its own hint each time would make that 2^n. */
     private final Set<OperandContext> checkedOperands = new HashSet<>();
 
-    TermCompiler(Table table, Variables variables, CompilationBudget budget, @Nullable Set<Column> referencedColumns) {
+    TermCompiler(Table table, Variables variables, CompilationBudget budget) {
+        this(table, variables, budget, null, null);
+    }
+
+    private TermCompiler(
+            Table table,
+            Variables variables,
+            CompilationBudget budget,
+            @Nullable Set<Column> referencedColumns,
+            @Nullable List<Accumulator> accumulators) {
+        this.accumulators = accumulators;
         this.budget = budget;
         this.table = table;
         this.variables = variables;
         this.referencedColumns = referencedColumns;
     }
 
-    /** Returns a compiler that also accepts columns, and adds those that it meets to columns. */
-    public TermCompiler allowColumns(Set<Column> columns) {
-        return new TermCompiler(table, variables, budget, columns);
+    /**
+     * Returns a compiler that also accepts columns, and adds those that it meets to columns.
+     *
+     * @param aggregates null unless the selectors aggregate. Then terms read only the results of the accumulators that
+     *     are added to it, each as the {@link Term.DerivedValue} at its index.
+     */
+    public TermCompiler createSelectorCompiler(Set<Column> columns, @Nullable List<Accumulator> aggregates) {
+        return new TermCompiler(table, variables, budget, columns, aggregates);
+    }
+
+    /** Returns a compiler for terms that are evaluated on each row, such as the argument of an aggregate. */
+    TermCompiler createRowCompiler() {
+        return accumulators == null ? this : new TermCompiler(table, variables, budget, referencedColumns, null);
+    }
+
+    boolean allowsColumns() {
+        return referencedColumns != null;
+    }
+
+    public static boolean containsAggregate(ExpressionContext expression) {
+        return FunctionCompiler.containsAggregate(expression);
+    }
+
+    Term addAccumulator(Accumulator accumulator, String functionName) {
+        if (accumulators == null) {
+            throw CqlException.invalid(
+                    "The aggregate " + functionName + " is allowed only in a selector, outside other aggregates");
+        }
+        accumulators.add(accumulator);
+        return new Term.DerivedValue(accumulators.size() - 1);
+    }
+
+    /** Returns the term that yields rowTerm's value; if the selectors aggregate, that in the first row. */
+    Term readFromRow(Term rowTerm) {
+        return accumulators == null ? rowTerm : addAccumulator(new Accumulator.First(rowTerm), "first");
+    }
+
+    /** Compiles a selector that is just column. Requires {@link #createSelectorCompiler}. */
+    public TypedTerm compileColumn(Column column) {
+        Objects.requireNonNull(referencedColumns).add(column);
+        return new TypedTerm(readFromRow(new Term.ColumnValue(column)), column.type(), column.name());
     }
 
     public Table getTable() {
@@ -73,16 +127,26 @@ public final class TermCompiler {
     }
 
     public Term compile(OperandContext operand, String name, CqlType type) {
-        if (operand.type() != null) {
+        if (!operand.hints.isEmpty()) {
             // A hint only adds checks; the value still takes the receiver's type.
-            CqlType hintedType = TypeResolver.resolveHint(operand.type(), table.getTypes());
-            addTypeCost(hintedType);
-            checkAssignable(hintedType, name, type);
+            CqlType hintedType = checkHints(operand, name, type);
             if (checkedOperands.add(operand)) {
                 compileAtom(operand.atom(), name, hintedType);
             }
         }
         return compileAtom(operand.atom(), name, type);
+    }
+
+    /** Checks that each hint can be assigned to the one before it, and the first to type. Returns the last. */
+    private CqlType checkHints(OperandContext operand, String name, CqlType type) {
+        CqlType receiverType = type;
+        for (TypeContext hint : operand.hints) {
+            CqlType hintedType = TypeResolver.resolveHint(hint, table.getTypes());
+            addTypeCost(hintedType);
+            checkAssignable(hintedType, name, receiverType);
+            receiverType = hintedType;
+        }
+        return receiverType;
     }
 
     public Term compile(MarkerContext marker, String name, CqlType type) {
@@ -104,11 +168,12 @@ public final class TermCompiler {
     /** Compiles a column, a function call or a value with a type hint; returns null for other expressions. */
     public @Nullable TypedTerm compileIfTyped(ExpressionContext expression) {
         OperandContext operand = Syntax.getOnlyOperand(expression);
-        if (operand.type() == null) {
+        if (operand.hints.isEmpty()) {
             return compileAtomIfTyped(operand.atom());
         }
-        CqlType type = TypeResolver.resolveHint(operand.type(), table.getTypes());
-        return new TypedTerm(compileAtom(operand.atom(), "[selection]", type), type, operand.getText());
+        CqlType type = TypeResolver.resolveHint(operand.hints.getFirst(), table.getTypes());
+        CqlType atomType = operand.hints.size() == 1 ? type : checkHints(operand, "[selection]", type);
+        return new TypedTerm(compileAtom(operand.atom(), "[selection]", atomType), type, operand.getText());
     }
 
     private @Nullable TypedTerm compileAtomIfTyped(AtomContext atom) {
@@ -121,16 +186,35 @@ public final class TermCompiler {
         if (referencedColumns == null) {
             throw CqlException.syntax("Expected a value instead of " + atom.getText());
         }
-        Column column = table.requireColumn(Syntax.getName(reference.name));
-        if (reference.subscript != null) {
-            throw CqlException.unsupported("selecting a collection's element");
+        if (reference.accessors.size() > StatementParser.MAX_NESTING_DEPTH) {
+            throw CqlException.limitExceeded(
+                    "Nesting depth", reference.accessors.size(), StatementParser.MAX_NESTING_DEPTH);
         }
-        referencedColumns.add(column);
-        var term = new TypedTerm(new Term.ColumnValue(column), column.type(), column.name());
-        for (IdentifierContext field : reference.fields) {
-            term = selectField(term, Syntax.getName(field));
+        TypedTerm term = compileColumn(table.requireColumn(Syntax.getName(reference.name)));
+        for (AccessorContext accessor : reference.accessors) {
+            term = accessor.field == null
+                    ? selectElements(term, accessor)
+                    : selectField(term, Syntax.getName(accessor.field));
         }
         return term;
+    }
+
+    private TypedTerm selectElements(TypedTerm container, AccessorContext accessor) {
+        if (!(container.type() instanceof CollectionType type) || type.kind() == CollectionType.Kind.LIST) {
+            throw CqlException.invalid("Only the elements of a set or a map can be selected, but " + container.name()
+                    + " has type " + container.type());
+        }
+        String keyName = (type.kind() == CollectionType.Kind.MAP ? "key(" : "value(") + container.name() + ")";
+        var keys = new TermCompiler(table, variables, budget);
+        Term first = accessor.first == null ? null : keys.compile(accessor.first, keyName, type.getKeyType());
+        Term last = accessor.last == null ? null : keys.compile(accessor.last, keyName, type.getKeyType());
+        String name = container.name() + Syntax.formatTokens(accessor);
+        return first != null && accessor.range == null
+                ? new TypedTerm(
+                        new ElementTerms.Element(container.term(), type, first),
+                        type.itemTypes().getLast(),
+                        name)
+                : new TypedTerm(new ElementTerms.Slice(container.term(), type, first, last), type, name);
     }
 
     private static TypedTerm selectField(TypedTerm container, String fieldName) {
@@ -147,6 +231,12 @@ public final class TermCompiler {
 
     private Term compileAtom(AtomContext atom, String name, CqlType type) {
         budget.addTerm(name.length());
+        Term decodedJson = atom instanceof FunctionAtomContext call
+                ? new FunctionCompiler(this, call).compileIfFromJson(type)
+                : null;
+        if (decodedJson != null) {
+            return decodedJson;
+        }
         TypedTerm typed = compileAtomIfTyped(atom);
         if (typed != null) {
             addTypeCost(typed.type());

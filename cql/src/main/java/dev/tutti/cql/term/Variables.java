@@ -57,6 +57,14 @@ public final class Variables {
         }
     }
 
+    /** Returns the variables that have been compiled so far. */
+    public List<Term> listDeclaredTerms() {
+        return specsByIndex.entrySet().stream()
+                .<Term>map(entry ->
+                        new Term.Variable(entry.getKey(), entry.getValue().type()))
+                .toList();
+    }
+
     public List<ColumnSpec> getSpecs() {
         if (specsByIndex.size() != indexesByMarker.size()) {
             throw CqlException.invalid("Bind markers are not allowed at this position");

@@ -83,6 +83,21 @@ final class Durations {
         return fields;
     }
 
+    /** Returns a valid value in the largest units other than weeks. As in Cassandra, zero is the empty string. */
+    static String format(byte[] value) {
+        var input = new ByteReader(value);
+        long[] fields = {readVint(input), readVint(input), readVint(input)};
+        var text = new StringBuilder(fields[MONTHS] < 0 || fields[DAYS] < 0 || fields[NANOS] < 0 ? "-" : "");
+        for (Unit unit : Unit.values()) {
+            long count = fields[unit.fieldIndex] / unit.multiplier;
+            if (count != 0 && unit != Unit.W) {
+                text.append(Math.abs(count)).append(unit.name().toLowerCase(Locale.ROOT));
+                fields[unit.fieldIndex] %= unit.multiplier;
+            }
+        }
+        return text.toString();
+    }
+
     static boolean isValid(byte[] value) {
         var input = new ByteReader(value);
         try {

@@ -33,7 +33,7 @@ import java.util.UUID;
  */
 public record Literal(Kind kind, String text) {
     /** Bounds the conversion of decimal digits, whose cost is superlinear. */
-    private static final int MAX_NUMBER_LENGTH = 10_000;
+    static final int MAX_NUMBER_LENGTH = 10_000;
 
     /** The lexical forms, each with the types to which it can be assigned. */
     public enum Kind {
@@ -58,6 +58,16 @@ public record Literal(Kind kind, String text) {
         boolean isAssignableTo(NativeType type) {
             return (assignableTypeBits & 1 << type.ordinal()) != 0;
         }
+    }
+
+    /** Returns text as a constant of a kind that can be assigned to type. */
+    static Literal ofType(NativeType type, String text) {
+        for (Kind kind : Kind.values()) {
+            if (kind.isAssignableTo(type)) {
+                return new Literal(kind, text);
+            }
+        }
+        throw new IllegalArgumentException("no kind of constant has type " + type);
     }
 
     /**

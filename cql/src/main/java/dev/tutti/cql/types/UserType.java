@@ -89,6 +89,10 @@ public final class UserType implements CqlType {
         return tuple;
     }
 
+    List<String> getFieldNames() {
+        return fieldNames;
+    }
+
     public int requireFieldIndex(String fieldName) {
         int index = fieldNames.indexOf(fieldName);
         if (index < 0) {

@@ -76,6 +76,11 @@ public final class BatchPlan implements Plan {
     }
 
     @Override
+    public long estimateSchemaBytes() {
+        return statements.stream().mapToLong(Plan::estimateSchemaBytes).sum();
+    }
+
+    @Override
     public RequestKind getKind() {
         return RequestKind.WRITE;
     }

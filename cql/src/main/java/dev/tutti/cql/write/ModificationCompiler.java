@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.AssignmentContext;
 import dev.tutti.cql.parser.CqlParser.CellTargetContext;
 import dev.tutti.cql.parser.CqlParser.ConditionContext;
@@ -19,17 +20,23 @@ import dev.tutti.cql.restriction.Restrictions;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Compilation;
+import dev.tutti.cql.term.JsonTerms;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
 import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles an INSERT, UPDATE or DELETE on one table. */
 public final class ModificationCompiler {
@@ -62,27 +69,58 @@ public final class ModificationCompiler {
 
     private ModificationPlan compileInsert(InsertContext insert) {
         if (insert.JSON() != null) {
-            throw CqlException.unsupported("INSERT JSON");
+            return compileJsonInsert(insert);
         }
         List<IdentifierContext> names = insert.identifier();
         List<ExpressionContext> values = insert.expression();
         if (names.size() != values.size()) {
             throw CqlException.invalid("INSERT has " + names.size() + " columns but " + values.size() + " values");
         }
-        var keyValues = new LinkedHashMap<Column, Term>();
-        var columns = new HashSet<Column>();
+        var valuesByColumn = new LinkedHashMap<Column, Term>();
         for (int index = 0; index < names.size(); index++) {
             Column column = table.requireColumn(Syntax.getName(names.get(index)));
-            if (!columns.add(column)) {
+            if (valuesByColumn.containsKey(column)) {
                 throw CqlException.invalid("The column names contain " + column + " twice");
             }
-            Term value = terms.compile(values.get(index), column.name(), column.type());
+            valuesByColumn.put(column, terms.compile(values.get(index), column.name(), column.type()));
+        }
+        return createInsert(insert, valuesByColumn, null);
+    }
+
+    /** Every column is written, since the text of a prepared statement is known only when it is executed. */
+    private ModificationPlan compileJsonInsert(InsertContext insert) {
+        checkKeyword(insert.defaultKeyword, "DEFAULT");
+        checkKeyword(insert.unsetKeyword, "UNSET");
+        Term json = insert.marker() == null
+                ? new Term.Constant(Values.ofText(Syntax.unquote(insert.json.getText())))
+                : terms.compile(insert.marker(), JsonTerms.COLUMN_NAME, NativeType.TEXT);
+        var valuesByColumn = new LinkedHashMap<Column, Term>();
+        for (Column column : table.getColumns()) {
+            terms.addTypeCost(column.type());
+            valuesByColumn.put(column, new Term.DerivedValue(column.id()));
+        }
+        return createInsert(
+                insert, valuesByColumn, JsonTerms.createRowDecoder(table, json, insert.unsetKeyword != null));
+    }
+
+    /** Checks a keyword that the grammar takes for an identifier, so that it remains a valid name elsewhere. */
+    private static void checkKeyword(@Nullable Token token, String expected) {
+        if (token != null && !token.getText().equalsIgnoreCase(expected)) {
+            throw CqlException.syntax("Expected " + expected + " instead of " + token.getText());
+        }
+    }
+
+    private ModificationPlan createInsert(
+            InsertContext insert, Map<Column, Term> valuesByColumn, @Nullable Consumer<StatementAttempt> jsonDecoder) {
+        var keyValues = new LinkedHashMap<Column, Term>();
+        valuesByColumn.forEach((column, value) -> {
             if (column.kind().isPrimaryKey()) {
                 keyValues.put(column, value);
             } else {
                 operations.add(createReplacement(column, value));
             }
-        }
+        });
+        Set<Column> columns = valuesByColumn.keySet();
         boolean isStaticOnly = isStaticOnly() && Collections.disjoint(columns, table.getClustering());
         checkPresent(columns, table.getPartitionKey());
         checkPresent(columns, isStaticOnly ? List.of() : table.getClustering());
@@ -92,7 +130,8 @@ public final class ModificationCompiler {
                 RestrictionCompiler.compileEqualities(terms, keyValues),
                 WriteAttributes.compile(terms, insert.using()),
                 isStaticOnly ? ModificationPlan.RowEffect.NONE : ModificationPlan.RowEffect.INSERT,
-                operations);
+                operations,
+                jsonDecoder);
     }
 
     private static void checkPresent(Set<Column> givenColumns, List<Column> keyColumns) {
@@ -211,7 +250,7 @@ public final class ModificationCompiler {
             throw CqlException.invalid(verb + " of columns needs = or IN on each of " + table.getClustering());
         }
         var effect = operations.isEmpty() ? ModificationPlan.RowEffect.DELETE : ModificationPlan.RowEffect.NONE;
-        return new ModificationPlan(table, verb, restrictions, attributes, effect, operations);
+        return new ModificationPlan(table, verb, restrictions, attributes, effect, operations, null);
     }
 
     private boolean isStaticOnly() {

@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An INSERT, UPDATE or DELETE. */
 public final class ModificationPlan implements Plan {
@@ -31,6 +33,7 @@ public final class ModificationPlan implements Plan {
     }
 
     private static final byte[][] NO_VALUES = {};
+    private static final int BYTES_PER_JSON_COLUMN = 128;
 
     private final Table table;
     private final TableAccess access;
@@ -39,6 +42,9 @@ public final class ModificationPlan implements Plan {
     private final Restrictions restrictions;
     private final WriteAttributes attributes;
     private final RowEffect rowEffect;
+
+    /** Derives the columns' values of an INSERT JSON; null for other statements. */
+    private final @Nullable Consumer<StatementAttempt> jsonDecoder;
 
     private final ExactClustering exactClustering;
     private final ColumnDropFilter dropFilter;
@@ -58,7 +64,9 @@ public final class ModificationPlan implements Plan {
             Restrictions restrictions,
             WriteAttributes attributes,
             RowEffect rowEffect,
-            List<CellOperation> operations) {
+            List<CellOperation> operations,
+            @Nullable Consumer<StatementAttempt> jsonDecoder) {
+        this.jsonDecoder = jsonDecoder;
         this.table = table;
         this.restrictions = restrictions;
         this.attributes = attributes;
@@ -93,6 +101,11 @@ public final class ModificationPlan implements Plan {
                     groups.get(groupCount - 1).add(operation);
                 });
         return groups.stream().map(group -> group.toArray(CellOperation[]::new)).toArray(CellOperation[][]::new);
+    }
+
+    @Override
+    public long estimateSchemaBytes() {
+        return jsonDecoder == null ? 0 : (long) BYTES_PER_JSON_COLUMN * table.getColumnIdLimit();
     }
 
     @Override
@@ -135,6 +148,9 @@ public final class ModificationPlan implements Plan {
         WriteClockPolicy.checkClientClock(attempt, table.getMetadata().options().isInImportMode());
         if (!attempt.tryBeginAccess(access)) {
             return;
+        }
+        if (jsonDecoder != null) {
+            jsonDecoder.accept(attempt);
         }
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
         long explicitTimestamp = attributes.evaluateTimestamp(attempt, batchTimestamp);

@@ -85,3 +85,7 @@ CREATE TABLE system_virtual_schema.columns (
 
 -- cqlsh prints LIST ROLES and LIST PERMISSIONS only if this keyspace exists.
 CREATE TABLE system_auth.network_permissions (role text PRIMARY KEY, dcs frozen<set<text>>);
+
+CREATE TABLE system_schema.dropped_columns (
+    keyspace_name text, table_name text, column_name text, dropped_time timestamp, kind text, type text,
+    PRIMARY KEY (keyspace_name, table_name, column_name));

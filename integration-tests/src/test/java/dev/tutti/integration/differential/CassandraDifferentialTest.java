@@ -112,7 +112,7 @@ class CassandraDifferentialTest {
     }
 
     private Optional<String> compare(GeneratedStatement statement) {
-        Outcome expected = cassandra.execute(statement);
+        Outcome expected = cassandra.execute(statement.withoutPagedGroups());
         if (isCassandraDefect(statement, expected)) {
             skippedCount++;
             return Optional.empty();
@@ -142,22 +142,46 @@ class CassandraDifferentialTest {
     private static boolean isDocumentedDifference(GeneratedStatement statement, Outcome expected, Outcome actual) {
         return statement.text().startsWith("SELECT")
                 && (actual.errorMessage().contains("outside the range of a timeuuid")
+                        || actual.errorMessage().endsWith("to a decimal or a varint")
                         || expected.errorMessage().startsWith("Multi-column slice restrictions cannot be used")
                         || (statement.pageSize() == 0
-                                && statement.text().contains("count(*)")
+                                && isAggregating(statement)
                                 && expected.errorMessage().startsWith("Cannot page queries with both ORDER BY")));
+    }
+
+    /** Cassandra refuses to cast a descending column to its own type. */
+    private static boolean isCastOfDescendingColumn(GeneratedStatement statement, Outcome outcome) {
+        return outcome.errorMessage().contains("system.cast_as_")
+                && statement.text().matches(".*cast\\(c\\d AS.*");
+    }
+
+    /** Cassandra misorders the rows of several partitions in SELECT JSON *. */
+    private static boolean isMissortedJson(GeneratedStatement statement) {
+        return statement.text().matches("SELECT JSON \\* .* k\\d IN .* ORDER BY .*");
+    }
+
+    /** Cassandra fails with "an open RT bound as its last item" if a limit of groups is reached within a range tombstone. */
+    private static boolean isFailedGroupLimit(GeneratedStatement statement, Outcome outcome) {
+        return outcome.lines().contains("ReadFailureException")
+                && statement.text().matches(".* GROUP BY .* LIMIT .*");
+    }
+
+    private static boolean isAggregating(GeneratedStatement statement) {
+        return statement.text().matches(".*(\\b(count|min|max|sum|avg)\\(|GROUP BY).*");
     }
 
     private static boolean isEmptyKeyUnnoticed(GeneratedStatement statement, Outcome expected, Outcome actual) {
         return actual.errorMessage().equals("Key may not be empty")
                 && statement.text().matches("SELECT .*>.*<.*")
-                && (expected.lines().getLast().startsWith("columns")
-                        || statement.text().contains("count(*)"));
+                && (expected.lines().getLast().startsWith("columns") || isAggregating(statement));
     }
 
     /** Cassandra throws on some invalid statements, and takes an empty value in a multi-column IN for an unset one. */
     private static boolean isCassandraDefect(GeneratedStatement statement, Outcome outcome) {
         return outcome.lines().contains(ComparedServer.INTERNAL_ERROR)
+                || isCastOfDescendingColumn(statement, outcome)
+                || isMissortedJson(statement)
+                || isFailedGroupLimit(statement, outcome)
                 || (outcome.errorMessage().startsWith("Invalid unset value for column")
                         && statement.text().contains(") IN "));
     }

@@ -51,6 +51,9 @@ final class ComparedServer implements AutoCloseable {
 
     static final String INTERNAL_ERROR = "ServerError";
 
+    /** The custom type with which Cassandra describes the min or max of a timeuuid. */
+    private static final String LEGACY_TIMEUUID = "'org.apache.cassandra.db.marshal.LegacyTimeUUIDType'";
+
     private static final int CQL_PORT = 9042;
 
     private final CqlSession session;
@@ -142,9 +145,9 @@ final class ComparedServer implements AutoCloseable {
 
     private static List<String> describe(ColumnDefinitions columns) {
         return StreamSupport.stream(columns.spliterator(), false)
-                .map(column ->
-                        column.getName().asInternal() + " " + column.getType().asCql(false, true)
-                                + (column.getType() instanceof UserDefinedType type ? type.getFieldNames() : ""))
+                .map(column -> column.getName().asInternal() + " "
+                        + column.getType().asCql(false, true).replace(LEGACY_TIMEUUID, "timeuuid")
+                        + (column.getType() instanceof UserDefinedType type ? type.getFieldNames() : ""))
                 .toList();
     }
 

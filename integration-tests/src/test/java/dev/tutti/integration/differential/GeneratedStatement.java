@@ -15,4 +15,11 @@ record GeneratedStatement(
     static GeneratedStatement of(String text) {
         return new GeneratedStatement(text, List.of(), 1, 100, false);
     }
+
+    /** Cassandra 5.0.9 often fails on the second page of a GROUP BY, so its rows come from one page. */
+    GeneratedStatement withoutPagedGroups() {
+        return pageSize > 0 && text.contains("GROUP BY")
+                ? new GeneratedStatement(text, markerLiterals, timestampMicros, 5_000, hasEmptyIn)
+                : this;
+    }
 }

@@ -16,6 +16,10 @@ final class StatementGenerator {
     static final int TTL_STEP_SECONDS = 10_000;
 
     private static final long FIRST_TIMESTAMP = 1_000_000;
+    private static final List<String> NUMBER_CAST_TYPES =
+            List.of("tinyint", "smallint", "int", "bigint", "varint", "float", "double", "decimal", "text", "ascii");
+    private static final List<String> OTHER_CAST_TYPES =
+            List.of("text", "text", "ascii", "date", "timestamp", "bigint");
 
     private final RandomTable table;
     private final RandomGenerator random;
@@ -26,6 +30,7 @@ final class StatementGenerator {
     private long partitionIndex;
     private boolean isBatch;
     private boolean hasEmptyIn;
+    private boolean isJson;
 
     StatementGenerator(RandomTable table, RandomGenerator random) {
         this.table = table;
@@ -150,8 +155,9 @@ final class StatementGenerator {
     private String generateSelect() {
         boolean isDistinct = isChosen(8);
         boolean isScan = isChosen(20);
-        String text =
-                "SELECT " + (isDistinct ? "DISTINCT " : "") + generateSelectors(isDistinct) + " FROM " + table.name();
+        isJson = isChosen(15);
+        String text = "SELECT " + (isJson ? "JSON " : "") + (isDistinct ? "DISTINCT " : "")
+                + generateSelectors(isDistinct) + " FROM " + table.name();
         int equalityCount = isDistinct || isChosen(50)
                 ? 0
                 : random.nextInt(table.clustering().size() + 1);
@@ -161,6 +167,9 @@ final class StatementGenerator {
         if (isFiltered) {
             text += (where.isEmpty() ? " WHERE " : " AND ")
                     + String.join(" AND ", repeat(1, 2, () -> generateFilter(isScan, isScan && !where.isEmpty())));
+        }
+        if (isChosen(25)) {
+            text += generateGroupBy();
         }
         if (!table.clustering().isEmpty() && isChosen(isScan ? 3 : 35)) {
             boolean isReversed = isChosen(70);
@@ -203,6 +212,33 @@ final class StatementGenerator {
         return column + pick(List.of(" = ", " < ", " <= ", " > ", " >= ")) + value;
     }
 
+    private String generateGroupBy() {
+        var columns = new ArrayList<>(table.partitionKey());
+        columns.addAll(
+                table.clustering().subList(0, random.nextInt(table.clustering().size() + 1)));
+        int firstIndex = isChosen(25) ? random.nextInt(columns.size()) : 0;
+        return " GROUP BY "
+                + (isChosen(3) ? pick(table.getAllColumns()) : join(columns.subList(firstIndex, columns.size())));
+    }
+
+    /** Avoids two documented differences: Cassandra rounds a time before 1970 up to a date, and a varint to 64 bits. */
+    private String pickCastType(ValueType source, boolean isNumeric) {
+        String target = pick(isNumeric ? NUMBER_CAST_TYPES : OTHER_CAST_TYPES);
+        return (source.name() + " " + target).matches("timestamp date|(decimal|float|double) varint") ? "text" : target;
+    }
+
+    private String generateElementSelector(Column column) {
+        Supplier<String> key = () -> bindKey(getElementType(column).generate(random));
+        return column + "["
+                + switch (random.nextInt(6)) {
+                    case 0 -> key.get() + " .. " + key.get();
+                    case 1 -> key.get() + " ..";
+                    case 2 -> ".. " + key.get();
+                    default -> key.get();
+                }
+                + "] AS element";
+    }
+
     private String generateLimit() {
         return bind(String.valueOf(isChosen(2) ? 0 : 1 + random.nextInt(6)));
     }
@@ -221,10 +257,20 @@ final class StatementGenerator {
         Column column = pick(table.getAllColumns());
         Column cell = isChosen(97) ? pick(table.getCellColumns()) : column;
         boolean isTemporal = column.type().name().matches("timeuuid|date|timestamp|bigint");
-        return switch (random.nextInt(16)) {
+        boolean isNumeric = column.type().name().matches("(tiny|small|big|var)?int|float|double|decimal");
+        return switch (random.nextInt(24)) {
+            case 9, 10 -> pick(List.of("min(", "max(", "count(")) + column + ")";
+            case 11, 12 -> isNumeric || isChosen(3) ? pick(List.of("sum(", "avg(")) + column + ")" : column.name();
+            case 13 -> "toJson(" + (isChosen(20) ? "max(" + column + ")" : column) + ")";
+            case 14, 15 ->
+                column.type().name().contains("<") && isChosen(95)
+                        ? column.name()
+                        : "cast(" + column + " AS " + pickCastType(column.type(), isNumeric) + ")";
+            case 16, 17, 18 -> cell.type().parameters().isEmpty() ? cell.name() : generateElementSelector(cell);
             case 0 -> "count(*)";
             case 1, 2 -> "writetime(" + cell + ")";
-            case 3, 4 -> "ttl(" + cell + ")";
+            // The comparison rounds a remaining TTL only in a column of its own.
+            case 3, 4 -> isJson ? cell.name() : "ttl(" + cell + ")";
             case 5 -> "token(" + join(table.partitionKey()) + ")";
             case 6 -> column + " AS alias";
             case 7, 8 ->

@@ -93,9 +93,8 @@ ALTER TABLE ks.t DROP IF EXISTS v
 ALTER TABLE ks.t DROP c
 SELECT v FROM ks.t
 ALTER TABLE ks.t ADD v int
-INSERT INTO ks.t (k, c, d, a, v) VALUES (3, 1, 'a', 1, 1) USING TIMESTAMP 1000
-UPDATE ks.t USING TIMESTAMP 1000 SET v = 2 WHERE k = 3 AND c = 2 AND d = 'a'
-UPDATE ks.t SET v = 3 WHERE k = 3 AND c = 3 AND d = 'a'
+-- Tutti refuses a write of v that is older than its drop, where Cassandra discards it. See docs/cql.md.
+INSERT INTO ks.t (k, c, d, a) VALUES (3, 1, 'a', 1) USING TIMESTAMP 1000
 SELECT * FROM ks.t
 ALTER TABLE ks.t WITH comment = 'new' AND default_time_to_live = 15000
 INSERT INTO ks.t (k, c, d, a) VALUES (2, 1, 'a', 1)
@@ -282,3 +281,95 @@ DROP TYPE ks."Shape"
 DROP TYPE ks."Shape"
 DROP TYPE IF EXISTS ks."Shape"
 SELECT * FROM system_schema.types WHERE keyspace_name = 'differential'
+
+-- JSON
+CREATE TYPE ks.json_point (x int, "Y" text)
+CREATE TABLE ks.j (k int PRIMARY KEY, "Up" text, a ascii, bi bigint, bl blob, bo boolean, da date, de decimal, db double, du duration, f float, i inet, si smallint, ti time, ts timestamp, tu timeuuid, ty tinyint, u uuid, vi varint, s set<int>, m map<int, text>, l frozen<list<text>>, t tuple<int, text>, p frozen<json_point>, n map<frozen<set<text>>, frozen<map<int, int>>>, fs frozen<set<int>>)
+INSERT INTO ks.j JSON '{"k": 1, "\"Up\"": "a\"\\\n\u0001é🎵", "A": "x", "bi": 9223372036854775807, "bl": "0xCAfe", "bo": true, "da": "2024-02-29", "de": 1.25, "db": 1e300, "du": "-1y2mo10d4h5ns", "f": 0.1, "i": "::1", "si": -3, "ti": "01:02:03.4", "ts": "2024-02-29 12:00:00.123Z", "tu": "a1b2c3d4-0000-11f0-bf00-7f0000000001", "ty": 7, "u": "12345678-1234-3234-9234-123456789abc", "vi": 123456789012345678901234567890, "s": [3, 1, 3, 2], "m": {"2": "b", "1": "a", "3": "c"}, "l": ["b", "a"], "t": [1, null], "p": {"\"Y\"": "y"}, "n": {"[\"é🎵\", \"a\"]": {"1": 2}}, "fs": [1, 2]}'
+INSERT INTO ks.j JSON '{"k": "2", "bi": "5", "bo": "FALSE", "de": "1.50", "db": "NaN", "f": 3, "ts": 1700000000000, "s": "[1]", "t": "[1, \"a\"]", "vi": "-1", "du": "0s"}'
+INSERT INTO ks.j JSON '{"k": 3, "bi": "", "bl": "0x", "a": "", "u": "", "s": [], "l": [], "p": {}, "m": null}'
+SELECT * FROM ks.j
+SELECT JSON * FROM ks.j WHERE k = 1
+SELECT JSON * FROM ks.j WHERE k = 2
+SELECT JSON * FROM ks.j WHERE k = 3
+SELECT JSON k AS "Key", p.x, writetime(a), toJson(s), m[1], cast(k AS text) FROM ks.j
+SELECT JSON DISTINCT k FROM ks.j
+SELECT JSON count(*), max(k), a FROM ks.j WHERE k = 9
+INSERT INTO ks.j JSON '{"k": 2, "a": "kept", "bo": null}' DEFAULT UNSET USING TIMESTAMP 5
+SELECT * FROM ks.j WHERE k = 2
+INSERT INTO ks.j JSON $${"k": 2}$$ DEFAULT NULL USING TIMESTAMP 6 AND TTL 0
+SELECT * FROM ks.j WHERE k = 2
+BEGIN BATCH INSERT INTO ks.j JSON '{"k": 4, "a": "x"}' DEFAULT UNSET INSERT INTO ks.j JSON '{"k": 4, "k": 4, "ty": 1}' DEFAULT UNSET APPLY BATCH
+UPDATE ks.j SET s = s + fromJson('[9]'), p = from_json('{"x": 1}'), m[fromJson('5')] = fromJson('"e"'), si = fromJson('null') WHERE k = fromJson('4')
+UPDATE ks.j SET "Up" = toJson((int) 1) WHERE k = 4
+SELECT * FROM ks.j WHERE k = 4
+SELECT to_json(p), toJson(null) FROM ks.j
+UPDATE ks.j SET si = fromJson('[') WHERE k = 4
+UPDATE ks.j SET si = fromJson('"a"') WHERE k = 4
+SELECT fromJson('1') FROM ks.j
+INSERT INTO ks.j JSON '{"k": 5}' DEFAULT OTHER
+INSERT INTO ks.j JSON '{"k": 5}' OTHER NULL
+INSERT INTO ks.j JSON 5
+INSERT INTO ks.j JSON ''
+INSERT INTO ks.j JSON 'null'
+INSERT INTO ks.j JSON '[]'
+INSERT INTO ks.j JSON '{}'
+INSERT INTO ks.j JSON '{}' DEFAULT UNSET
+INSERT INTO ks.j JSON '{"k": 5'
+INSERT INTO ks.j JSON '{"k": null}'
+INSERT INTO ks.j JSON '{"k": 1.5}'
+INSERT INTO ks.j JSON '{"k": 2147483648}'
+INSERT INTO ks.j JSON '{"k": true}'
+INSERT INTO ks.j JSON '{"k": 5, "up": "a"}'
+INSERT INTO ks.j JSON '{"k": 5, "a": 1}'
+INSERT INTO ks.j JSON '{"k": 5, "a": "é"}'
+INSERT INTO ks.j JSON '{"k": 5, "bl": "cafe"}'
+INSERT INTO ks.j JSON '{"k": 5, "bl": "0xabc"}'
+INSERT INTO ks.j JSON '{"k": 5, "bo": "yes"}'
+INSERT INTO ks.j JSON '{"k": 5, "bo": 1}'
+INSERT INTO ks.j JSON '{"k": 5, "da": 5}'
+INSERT INTO ks.j JSON '{"k": 5, "ts": 1.5}'
+INSERT INTO ks.j JSON '{"k": 5, "ty": 128}'
+INSERT INTO ks.j JSON '{"k": 5, "tu": "12345678-1234-3234-9234-123456789abc"}'
+INSERT INTO ks.j JSON '{"k": 5, "s": [null]}'
+INSERT INTO ks.j JSON '{"k": 5, "s": {"1": 1}}'
+INSERT INTO ks.j JSON '{"k": 5, "s": [[1]]}'
+INSERT INTO ks.j JSON '{"k": 5, "m": {"a": "a"}}'
+INSERT INTO ks.j JSON '{"k": 5, "m": {"1": null}}'
+INSERT INTO ks.j JSON '{"k": 5, "t": [1]}'
+INSERT INTO ks.j JSON '{"k": 5, "t": [1, "a", 2]}'
+INSERT INTO ks.j JSON '{"k": 5, "p": {"z": 1}}'
+SELECT k FROM ks.j
+
+-- Elements, casts, aggregates and hints
+-- Cassandra loses values of a slice that follows an element of the same map.
+SELECT m[1], m[9], s[2] FROM ks.j
+SELECT m[1..2], s[2..], s[..2], s[3..1], s[-1..1], fs[5..], fs[1], m[1..3][2] FROM ks.j
+SELECT n[{'a', 'é🎵'}][1], n[{'a'}][1..2] FROM ks.j
+SELECT l[0] FROM ks.j
+SELECT k[0] FROM ks.j
+SELECT m[1][2] FROM ks.j
+SELECT m['a'] FROM ks.j
+SELECT m[null] FROM ks.j
+SELECT m[null..1] FROM ks.j
+SELECT m[..] FROM ks.j
+SELECT cast(k AS int), cast(de AS text), cast(cast(f AS decimal) AS int), cast(ts AS text), cast(tu AS date) FROM ks.j
+SELECT cast(bi AS int), cast(bi AS text), cast(a AS text), cast(u AS text) FROM ks.j WHERE k = 3
+SELECT cast(k AS set<int>) FROM ks.j
+SELECT cast(s AS text) FROM ks.j
+SELECT cast(avg(cast(k AS double)) AS text), max(writetime(a)), sum(p.x), min(m[1]), count(s), count(1), system.max(k) FROM ks.j
+SELECT sum(bi), avg(bi), count(bi), min(bi) FROM ks.j WHERE k = 3
+SELECT k, sum(k), avg(de), avg(f), min(a), toJson(a), count(a) FROM ks.j WHERE k = 9
+SELECT count(*) FROM ks.j WHERE k = 9 GROUP BY k
+SELECT max(max(k)) FROM ks.j
+SELECT sum(a) FROM ks.j
+SELECT max(k, k) FROM ks.j
+SELECT max(*) FROM ks.j
+SELECT k FROM ks.j WHERE k = max(1)
+SELECT k FROM ks.j GROUP BY a
+SELECT k FROM ks.j GROUP BY k, k
+UPDATE ks.j SET "Up" = (text)(ascii)'a' WHERE k = 6
+UPDATE ks.j SET a = (ascii)(text)'a' WHERE k = 6
+SELECT (text)(ascii)'a' AS hinted, "Up" FROM ks.j WHERE k = 6
+ALTER TABLE ks.j DROP ty
+SELECT table_name, column_name FROM system_schema.dropped_columns WHERE keyspace_name = 'differential' AND table_name = 'j'
