@@ -30,9 +30,9 @@ groups:
       - alert: TuttiRequestsFail
         # The second condition ends the alert with the failures, which stay in the range for five minutes.
         expr: >-
-          sum by (instance) (rate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|.*_failure"}[5m]))
+          sum by (instance) (rate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|read_failure|write_failure"}[5m]))
           > 0.001 * sum by (instance) (rate(tutti_request_duration_seconds_count[5m]))
-          and sum by (instance) (irate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|.*_failure"}[5m])) > 0
+          and sum by (instance) (irate(tutti_request_errors_total{error=~"unavailable|overloaded|is_bootstrapping|server_error|.*_timeout|read_failure|write_failure"}[5m])) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
