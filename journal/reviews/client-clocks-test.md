@@ -52,7 +52,8 @@ coordinator's time, and so passed for a confirmation. The same answer could have
 | A second `PauseGuard` that asks only for certain times | Rejected: two exchanges and two states for one question |
 | The answer says whether the peer is uncertain. Such an answer refutes, but never confirms | Chosen, as the method `replica.clockReport` |
 
-The time in a replica's response to a read or write still has no such flag. A coordinator that resumes with stopped clocks at the same moment
-as a paused replica can therefore return a value that expired during the pause, until the next gossip answer. This was read from the code, and not reproduced.
+The time in a replica's response had the same fault. In a scenario, a coordinator that resumed with stopped clocks beside paused replicas returned a value at
+QUORUM that had expired during the pause. An uncertain replica now sends no time with a read's response, and a result that can expire then waits for a clock report.
+Both fixes were tested in the simulator only.
 
 The changes of the tests for the limit of 15 s were checked by a non-author: the boundaries are as tight as before, and the pause still exceeds the limit by 3 s.

@@ -145,20 +145,26 @@ final class ClockMonitor {
      * verdict and the result come from one reading, since a jump or a new sample may fall between two.
      */
     long getMinWallMicros() {
+        return getMinWallMicros(Long.MAX_VALUE);
+    }
+
+    /** Also returns Long.MIN_VALUE if the clocks may have drifted by more than maxDriftMicros. */
+    private long getMinWallMicros(long maxDriftMicros) {
         for (int attempt = 0; attempt < MEASUREMENT_ATTEMPT_COUNT; attempt++) {
             Sample[] peerSamples = samples;
             long wallMicros = clock.getWallMicros();
             long elapsedMicros = getElapsedMicros();
             if (isConfirmed(peerSamples, wallMicros - elapsedMicros)) {
-                return wallMicros - (isOnlyMember ? 0 : computeMaxDriftMicros(peerSamples, wallMicros, elapsedMicros));
+                long driftMicros = isOnlyMember ? 0 : computeMaxDriftMicros(peerSamples, wallMicros, elapsedMicros);
+                return driftMicros > maxDriftMicros ? Long.MIN_VALUE : wallMicros - driftMicros;
             }
         }
         return Long.MIN_VALUE;
     }
 
     /** See {@link ClusterClock#getReportedWallMicros}. */
-    long getReportedWallMicros() {
-        long minWallMicros = getMinWallMicros();
+    long getReportedWallMicros(boolean acceptsUncertainty) {
+        long minWallMicros = getMinWallMicros(acceptsUncertainty ? Long.MAX_VALUE : toleranceMicros);
         return minWallMicros == Long.MIN_VALUE && !wasEverTrusted && samples.length <= 1
                 ? getAnnouncedMicros()
                 : minWallMicros;

@@ -106,9 +106,11 @@ public final class ClusterClock {
     /**
      * Returns the time by which a peer checks whether it was paused: {@link #getMinWallMicros}, or the unconfirmed time of a
      * node that has started and has too few peers to be outvoted. Its only peer may be the paused one.
+     *
+     * @param acceptsUncertainty if false, the result is Long.MIN_VALUE while the clock awaits confirmation
      */
-    public long getReportedWallMicros() {
-        return monitor.getReportedWallMicros();
+    public long getReportedWallMicros(boolean acceptsUncertainty) {
+        return monitor.getReportedWallMicros(acceptsUncertainty);
     }
 
     /** The estimate follows the fastest node, so a near wall time caps it. */

@@ -2,6 +2,7 @@ package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.schema.CoordinatorTimestamps;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
@@ -181,7 +182,11 @@ public final class ReplicaServer {
                     .writeByte(status.ordinal())
                     .writeVarLong(detail);
             result.writeTo(message);
-            message.writeLong(shard.cluster().getTimeService().getClusterClock().getReportedWallMicros());
+            // A read takes any time for a confirmation of its own. Without one, it asks for a clock report.
+            boolean acceptsUncertainty = type != MessageType.READ_RESPONSE
+                    || !shard.metadata().get().isEnabled(ClusterFeature.CLOCK_REPORTS);
+            message.writeLong(
+                    shard.cluster().getTimeService().getClusterClock().getReportedWallMicros(acceptsUncertainty));
             if (reportsIncarnation) {
                 message.writeLong(shard.convergence().getIncarnation());
             }

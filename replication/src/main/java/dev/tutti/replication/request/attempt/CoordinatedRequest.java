@@ -35,6 +35,9 @@ public abstract class CoordinatedRequest<T> {
     /** See {@link PauseGuard#readWallOriginMicros}. */
     protected final long wallOriginMicros;
 
+    /** Whether a remote replica has answered whose clock could not check wallOriginMicros. */
+    protected boolean hasAnswerWithoutTime;
+
     private final PartitionKey key;
     private final long startNanos;
     private int attemptCount;

@@ -83,8 +83,9 @@ public final class CoordinatorContext {
             ReplicaStatus status = ReplicaStatus.readFrom(payload);
             long detail = payload.readVarLong();
             ReadResult result = ReadResult.readFrom(payload);
-            if (payload.hasRemaining()
-                    && pauseGuard.isClockBehind(attempt.request.wallOriginMicros, payload.readLong())) {
+            long peerMinWallMicros = payload.readLong();
+            attempt.request.hasAnswerWithoutTime |= peerMinWallMicros == Long.MIN_VALUE;
+            if (pauseGuard.isClockBehind(attempt.request.wallOriginMicros, peerMinWallMicros)) {
                 attempt.failForUntrustedClock();
             }
             if (payload.hasRemaining()) {

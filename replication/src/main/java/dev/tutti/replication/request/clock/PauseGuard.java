@@ -97,7 +97,7 @@ public final class PauseGuard {
         TimeService time = shard.cluster().getTimeService();
         // A confirmation that arrives between the two readings must not make the older time look certain.
         boolean wasUncertain = time.getUncertaintyMicros() > 0;
-        long minWallMicros = time.getClusterClock().getReportedWallMicros();
+        long minWallMicros = time.getClusterClock().getReportedWallMicros(/* acceptsUncertainty= */ true);
         return new ClockReport(minWallMicros, wasUncertain || time.getUncertaintyMicros() > 0);
     }
 

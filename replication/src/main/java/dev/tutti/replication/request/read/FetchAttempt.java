@@ -70,7 +70,7 @@ final class FetchAttempt extends ReadAttempt {
         if (hasMismatch) {
             reconcile(nowNanos);
         } else {
-            read.succeed(Objects.requireNonNull(firstAnswer), nowNanos);
+            read.complete(Objects.requireNonNull(firstAnswer), nowNanos);
         }
     }
 
@@ -87,7 +87,7 @@ final class FetchAttempt extends ReadAttempt {
             }
         }
         if (read.rangeScan != null) {
-            read.succeed(RangeScan.merge(command.key().tableId(), received), nowNanos);
+            read.complete(RangeScan.merge(command.key().tableId(), received), nowNanos);
             return;
         }
         if (!haveSameOmittedHash) {

@@ -122,7 +122,7 @@ abstract class ReadAttempt extends Attempt {
     /** Answers the read with a merge that enough replicas have, or starts it over if the merge is not decided. */
     final void finishRead(Reconciler.Merge merge, long nowNanos) {
         if (merge.isDecided()) {
-            read.succeed(merge.result(), nowNanos);
+            read.complete(merge.result(), nowNanos);
         } else {
             read.startOver(route, ReadRequest.RestartReason.UNDECIDED_MERGE);
         }

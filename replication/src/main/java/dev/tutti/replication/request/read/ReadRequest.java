@@ -119,6 +119,21 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         return null;
     }
 
+    /** Returns result to the client, once some peer's clock has confirmed the time by which its values expire. */
+    void complete(ReadResult result, long nowNanos) {
+        if (!hasAnswerWithoutTime || !dependsOnTime(result)) {
+            succeed(result, nowNanos);
+            return;
+        }
+        context.pauseGuard.checkClockUnlessIsolated(wallOriginMicros, verdict -> {
+            switch (verdict) {
+                case CONFIRMED -> succeed(result, context.shard.getMonotonicNanos());
+                case BEHIND -> fail(UNTRUSTED_CLOCK);
+                case UNANSWERED -> fail(UNCONFIRMED_CLOCK);
+            }
+        });
+    }
+
     /** Starts another attempt, or fails the read if it has no time or attempt left. */
     void startOver(Route route, RestartReason reason) {
         switch (reason) {

@@ -48,6 +48,17 @@ class ResumedMachineTest {
                 .isEmpty();
     }
 
+    /** Such a replica can report only that its pause has begun, which the coordinator's stopped clock shows too. */
+    @Test
+    void returnsNoExpiredValueBesideReplicasThatWerePausedToo() {
+        List<SimulatedNode> peers = List.of(scenario.getNode(0), scenario.getNode(1));
+        peers.forEach(peer -> peer.getProcess().pause());
+        pauseWithClocks();
+        peers.forEach(peer -> peer.getProcess().resume());
+
+        assertThat(executeStatement(ConsistencyLevel.QUORUM, SELECT).values()).isEmpty();
+    }
+
     @Test
     void acknowledgesNoWriteThatHasExpiredAlready() {
         pauseWithClocks();

@@ -113,6 +113,7 @@ class LargeReadTest {
                 .writeByte(ReplicaStatus.TOO_LARGE.ordinal())
                 .writeVarLong(scenario.getTimestamp());
         ReadResult.EMPTY.writeTo(response);
+        response.writeLong(scenario.cluster.getTrueWallMicros());
         scenario.simulation
                 .getNetwork()
                 .deliver(new Message(
