@@ -102,6 +102,7 @@ final class ReplicaLossFaults {
         drawTargetNode().ifPresent(node -> {
             int nodeId = node.getNodeId();
             long diskId = cluster.getLatestMetadata().requireNode(nodeId).diskId();
+            long startEpoch = cluster.getLatestMetadata().getEpoch();
             Consumer<LongPredicate> handoverEnd = beginHandover();
             node.markLeaving();
             cluster.addMetadataObserver(metadata -> {
@@ -109,7 +110,8 @@ final class ReplicaLossFaults {
                 boolean isExcluded = metadata.isNodeRemoved(nodeId)
                         || (metadata.getNode(nodeId) != null
                                 && (member == null || member.state() == NodeState.REMOVING));
-                if (isExcluded && !node.isRetired()) {
+                // A node that starts from an old disk publishes an epoch from before this disk was a member.
+                if (isExcluded && metadata.getEpoch() > startEpoch && !node.isRetired()) {
                     // Its reads at ONE are outdated from now on, which is why the operator has to stop it.
                     node.markRetired();
                 }
