@@ -85,6 +85,7 @@
 - [What broke at 30, 150 and 1,000 nodes](measurements/fleet-scale.md)
 - [Latency through a rack outage](measurements/outage-latency.md)
 - [Every statement kind beside Cassandra](measurements/statement-kinds.md)
+- [Seeds, scripts and CPU after the restructuring](measurements/sweep-after-restructuring.md)
 - [Traffic that Tutti was not tuned to](measurements/varied-workloads.md)
 
 ## reviews

@@ -40,17 +40,18 @@ final class StatusPrinter {
     static void printStatus(ClusterStatus status, boolean listsAllNodes, PrintWriter output) {
         ClusterStatus.Summary total = status.total();
         output.println(status.verdict().headline());
-        if (status.verdict().agreement() != null) {
-            output.println(status.verdict().agreement());
-        }
         output.printf(
-                "%d of %s up, %d serving, at epoch %d and protocol version %d, as seen by %s.%n%n",
+                "%d of %s up, %d serving, at epoch %d and protocol version %d, as seen by %s.%n",
                 total.upCount(),
                 formatCount(total.nodeCount(), "node"),
                 total.servingCount(),
                 status.epoch(),
                 status.protocolVersion(),
                 status.reportingAddress());
+        if (status.verdict().agreement() != null) {
+            output.println(status.verdict().agreement());
+        }
+        output.println();
         printRacks(status, output);
         List<MemberStatus> nodes = listsAllNodes || status.nodes().size() <= MAX_LISTED_COUNT
                 ? status.nodes()
