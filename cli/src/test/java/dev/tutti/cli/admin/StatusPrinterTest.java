@@ -47,7 +47,8 @@ class StatusPrinterTest {
         assertThat(output.toString())
                 .contains(
                         "999 of 1,000 nodes up", "10.0.0.0", "down", "999 more nodes", "1 of 4 ranges", "10.0 min left")
-                .startsWith("QUORUM is served.\nCopies agree up to 3 s ago.")
+                .startsWith("QUORUM is served.\n999 of 1,000 nodes up")
+                .contains("as seen by reporter.\nCopies agree up to 3 s ago.\n")
                 .contains(
                         "Catching up zolt on 10.0.0.2: 2 of 4 ranges, 1.0 KiB received, stalled: no progress for 30 s.")
                 .doesNotContain("10.0.0.1");
