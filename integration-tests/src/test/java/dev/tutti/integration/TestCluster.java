@@ -70,7 +70,8 @@ final class TestCluster implements AutoCloseable {
         Path parent = Files.createDirectories(Path.of("target", "clusters").toAbsolutePath());
         return new TestCluster(
                 Files.createTempDirectory(parent, name + "-"),
-                new LocalClusterLayout(nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", isSecure));
+                new LocalClusterLayout(
+                        nodeCount, 3, Subnets.reserveSubnet(), allSettings, List.of(), "", null, isSecure));
     }
 
     static ConditionFactory awaitCondition(String description) {
@@ -106,7 +107,14 @@ final class TestCluster implements AutoCloseable {
     private void changeLayout(int nodeCount, String subnet) throws IOException, GeneralSecurityException {
         LocalClusterLayout old = local.getLayout();
         var layout = new LocalClusterLayout(
-                nodeCount, old.rackCount(), subnet, old.settings(), old.cpuLists(), old.heapSize(), old.isSecure());
+                nodeCount,
+                old.rackCount(),
+                subnet,
+                old.settings(),
+                old.cpuLists(),
+                old.heapSize(),
+                old.memoryLimit(),
+                old.isSecure());
         local = LocalCluster.create(directory, layout, false);
     }
 

@@ -66,6 +66,9 @@ final class WorkloadOptions {
     @Option(names = "--no-preload", description = "Use the rows that an earlier run with the same seed and sizes left.")
     boolean skipsPreload;
 
+    @Option(names = "--aged", description = "Preload rows with varied timestamps, then overwrite or delete a tenth.")
+    boolean isAged;
+
     @Option(names = "--read-back", description = "Rows to check at the end: all, written or none.")
     WorkloadSettings.ReadBack readBack = WorkloadSettings.ReadBack.ALL;
 
@@ -86,6 +89,7 @@ final class WorkloadOptions {
                 generatorIndex,
                 new RingSlice(generatorIndex % Math.max(1, ringSliceCount), ringSliceCount),
                 !skipsPreload,
+                isAged,
                 readBack);
     }
 }

@@ -10,12 +10,14 @@ public final class LoadGenerator implements AutoCloseable {
     private final List<Sender> senders = new ArrayList<>();
     private final List<CompletableFuture<Void>> terminations = new ArrayList<>();
     private final CpuMeter cpuMeter;
+    private final DiskMeter diskMeter = new DiskMeter();
     private long sampleStartNanos = System.nanoTime();
 
     /** @param requestTimeout the least latency recorded for a failed request */
     public LoadGenerator(List<OperationSource> sources, Pace pace, Duration requestTimeout, CpuMeter cpuMeter) {
         this.cpuMeter = cpuMeter;
         cpuMeter.drainInto(new Sample());
+        diskMeter.drainInto(new Sample());
         for (OperationSource source : sources) {
             var sender = new Sender(source, senders.size(), sources.size(), pace, requestTimeout);
             var threadBuilder = Thread.ofPlatform().daemon().name("bench-sender-" + senders.size());
@@ -39,6 +41,7 @@ public final class LoadGenerator implements AutoCloseable {
         sampleStartNanos = nowNanos;
         senders.forEach(sender -> sender.drainInto(sample));
         cpuMeter.drainInto(sample);
+        diskMeter.drainInto(sample);
         return sample;
     }
 

@@ -16,6 +16,8 @@ public final class Sample {
     long durationNanos;
     long serverCpuNanos;
     long clientCpuNanos;
+    long diskReadCount;
+    long diskWrittenBytes;
     long stealTickCount;
     long totalTickCount;
 
@@ -28,6 +30,8 @@ public final class Sample {
         durationNanos += other.durationNanos;
         serverCpuNanos += other.serverCpuNanos;
         clientCpuNanos += other.clientCpuNanos;
+        diskReadCount += other.diskReadCount;
+        diskWrittenBytes += other.diskWrittenBytes;
         stealTickCount += other.stealTickCount;
         totalTickCount += other.totalTickCount;
     }
@@ -51,6 +55,8 @@ public final class Sample {
                 serverCpuNanos / divisor,
                 clientCpuNanos / divisor,
                 100.0 * stealTickCount / Math.max(1, totalTickCount),
+                (double) diskReadCount / Math.max(1, readMicros.getTotalCount()),
+                diskWrittenBytes / 1e6 / seconds,
                 counters);
     }
 

@@ -10,6 +10,7 @@ import java.util.Map;
  * @param sendDelayP99Millis how late the client sent requests; a high value means that the client is the limit
  * @param serverCpuMicros per successful operation, all server processes summed; 0 if no pids are known
  * @param stealPercent the share of the servers' processor time that the hypervisor withheld
+ * @param diskReadsPerRead all reads of the generator's machine's disks, divided by the client's reads
  * @param counters the cluster's counters at the start of the window
  */
 public record Window(
@@ -25,6 +26,8 @@ public record Window(
         double serverCpuMicros,
         double clientCpuMicros,
         double stealPercent,
+        double diskReadsPerRead,
+        double diskWrittenMegabytesPerSecond,
         Map<String, Double> counters) {
 
     /** A failed request is included with a latency of at least the request timeout. */

@@ -6,7 +6,7 @@ import java.util.Locale;
 
 /** Prints progress and reports as text. Confined to the thread that runs the benchmark. */
 public final class TextReporter {
-    private static final String HEADER = "%-24s %6s %9s %23s %23s %7s %15s %7s  errors"
+    private static final String HEADER = "%-24s %6s %9s %23s %23s %7s %15s %7s %15s  errors"
             .formatted(
                     "phase",
                     "time s",
@@ -15,7 +15,8 @@ public final class TextReporter {
                     "write p50/p99/p99.9 ms",
                     "late ms",
                     "CPU us srv/cli",
-                    "steal %");
+                    "steal %",
+                    "disk reads/MB/s");
 
     private final PrintWriter output;
     private boolean headerPrinted;
@@ -69,7 +70,7 @@ public final class TextReporter {
 
     private void printWindow(Window window) {
         printLine(
-                "%-24s %6.0f %9.0f %23s %23s %7.2f %8.1f/%-6.1f %7.1f  %s",
+                "%-24s %6.0f %9.0f %23s %23s %7.2f %8.1f/%-6.1f %7.1f %9.2f/%-5.0f  %s",
                 window.phase(),
                 window.startSeconds() + window.durationSeconds(),
                 window.operationsPerSecond(),
@@ -79,6 +80,8 @@ public final class TextReporter {
                 window.serverCpuMicros(),
                 window.clientCpuMicros(),
                 window.stealPercent(),
+                window.diskReadsPerRead(),
+                window.diskWrittenMegabytesPerSecond(),
                 window.errorCounts().isEmpty() ? "0" : window.errorCounts());
     }
 

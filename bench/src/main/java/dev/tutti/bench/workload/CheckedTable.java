@@ -27,6 +27,7 @@ final class CheckedTable {
     private static final int MAX_CAPTURED_FIRST_ROWS = 4 * RowStore.FIRST_ROWS_LIMIT;
 
     private final BenchTable table;
+    private final RowHistory history;
     private final WorkloadSettings settings;
     private final Violations violations;
     private final RowChecker checker;
@@ -36,10 +37,11 @@ final class CheckedTable {
     CheckedTable(
             BenchTable table,
             IntUnaryOperator rowCounts,
-            long startVersion,
+            RowHistory history,
             WorkloadSettings settings,
             Violations violations) {
         this.table = table;
+        this.history = history;
         this.settings = settings;
         this.violations = violations;
         this.rowOffsets = new int[settings.listenerCount() + 1];
@@ -52,7 +54,11 @@ final class CheckedTable {
             }
         }
         this.checker = new RowChecker(
-                rowOffsets[settings.listenerCount()], startVersion, settings.preload(), this::describeRow, violations);
+                rowOffsets[settings.listenerCount()],
+                history.startVersion(),
+                settings.preload(),
+                this::describeRow,
+                violations);
     }
 
     Partition getPartition(int listener) {
@@ -108,7 +114,9 @@ final class CheckedTable {
             long observed = present ? rows.get(matchedCount++).version() : RowChecker.ABSENT;
             int floorIndex = row - range.startRow();
             long floor = floorIndex < floors.length ? floors[floorIndex] : checker.getInitialFloor();
-            checker.checkRead(rowOffsets[listener] + row, floor, observed, mode);
+            if (!isPreloadedState(listener, row, floor, observed)) {
+                checker.checkRead(rowOffsets[listener] + row, floor, observed, mode);
+            }
         }
         if (matchedCount < rows.size()) {
             violations.add(
@@ -116,6 +124,15 @@ final class CheckedTable {
                     "%s %s: unexpected %s at result index %d"
                             .formatted(getPartition(listener), range, rows.get(matchedCount), matchedCount));
         }
+    }
+
+    /** Returns whether nothing newer is due than the preloaded version, which the checker does not know, and it was read. */
+    private boolean isPreloadedState(int listener, int row, long floor, long observed) {
+        if (!settings.preload() || floor != checker.getInitialFloor()) {
+            return false;
+        }
+        long version = history.computeFinalVersion(getPartition(listener), row);
+        return observed == (Versions.isDelete(version) ? RowChecker.ABSENT : version);
     }
 
     private String describeRow(int checkerRow) {

@@ -23,6 +23,7 @@ public final class CqlRowStore implements RowStore {
             PreparedStatement insert,
             PreparedStatement backdatedInsert,
             PreparedStatement delete,
+            PreparedStatement backdatedDelete,
             PreparedStatement selectPoint,
             PreparedStatement selectFirst,
             PreparedStatement selectRange) {}
@@ -69,15 +70,17 @@ public final class CqlRowStore implements RowStore {
 
     /** The server refuses an old default timestamp, which it takes for the sign of a slow clock. */
     @Override
-    public CompletionStage<?> insertBackdated(
-            Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency) {
-        PreparedStatement insert = getStatements(partition).backdatedInsert();
-        int timestampIndex = insert.getVariableDefinitions().size() - 1;
+    public CompletionStage<?> writeBackdated(Partition partition, List<StoredRow> rows, ConsistencyLevel consistency) {
+        Statements statements = getStatements(partition);
+        int timestampIndex =
+                statements.backdatedInsert().getVariableDefinitions().size() - 1;
         var batch = BatchStatement.builder(BatchType.UNLOGGED).setConsistencyLevel(consistency);
-        for (int row = startRow; row < endRow; row++) {
-            batch = batch.addStatement(bindInsert(insert, partition, row, version)
-                    .setLong(timestampIndex, version)
-                    .build());
+        for (StoredRow row : rows) {
+            BoundStatementBuilder write = Versions.isDelete(row.version())
+                    ? statements.backdatedDelete().boundStatementBuilder(row.version(), partition.key(), row.index())
+                    : bindInsert(statements.backdatedInsert(), partition, row.index(), row.version())
+                            .setBytesUnsafe(timestampIndex, RowValues.encodeLong(row.version()));
+            batch = batch.addStatement(write.build());
         }
         return session.executeAsync(batch.build());
     }
@@ -104,7 +107,8 @@ public final class CqlRowStore implements RowStore {
     private void prepareStatements(BenchTable table, String name) {
         String columns = table.clusteringColumn + ", "
                 + table.columns.stream().map(BenchTable.Column::name).collect(Collectors.joining(", "));
-        String from = " FROM %s WHERE %s = ?".formatted(name, table.partitionColumn);
+        String where = " WHERE " + table.partitionColumn + " = ?";
+        String from = " FROM " + name + where;
         String select = "SELECT " + columns + from;
         String andRow = " AND " + table.clusteringColumn;
         String insert = "INSERT INTO %s (%s, %s) VALUES (?, ?%s)"
@@ -115,6 +119,8 @@ public final class CqlRowStore implements RowStore {
                         SessionPool.prepare(session, insert),
                         SessionPool.prepare(session, insert + " USING TIMESTAMP ?"),
                         SessionPool.prepare(session, "DELETE" + from + andRow + " = ?"),
+                        SessionPool.prepare(
+                                session, "DELETE FROM " + name + " USING TIMESTAMP ?" + where + andRow + " = ?"),
                         SessionPool.prepare(session, select + andRow + " = ?"),
                         SessionPool.prepare(session, select + " LIMIT " + FIRST_ROWS_LIMIT),
                         SessionPool.prepare(session, select + andRow + " >= ?" + andRow + " < ?")));

@@ -2,6 +2,7 @@ package dev.tutti.bench.workload;
 
 import com.datastax.oss.driver.api.core.ConsistencyLevel;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /** The store under test, as versioned rows. Thread-safe and non-blocking. */
@@ -31,10 +32,12 @@ public interface RowStore {
      */
     CompletionStage<?> write(Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency);
 
-    /** The same for an insert whose version may be far in the past. */
-    default CompletionStage<?> insertBackdated(
-            Partition partition, int startRow, int endRow, long version, ConsistencyLevel consistency) {
-        return write(partition, startRow, endRow, version, consistency);
+    /** Inserts or deletes each of {@code rows} at its own version, which may be far in the past. */
+    default CompletionStage<?> writeBackdated(Partition partition, List<StoredRow> rows, ConsistencyLevel consistency) {
+        return CompletableFuture.allOf(rows.stream()
+                .map(row -> write(partition, row.index(), row.index() + 1, row.version(), consistency)
+                        .toCompletableFuture())
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     /** Returns the rows in the order in which the store sent them. */

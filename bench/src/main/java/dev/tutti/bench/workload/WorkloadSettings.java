@@ -20,6 +20,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
  * @param generatorIndex generator processes with different indexes use disjoint listeners
  * @param ringSlice the part of the token ring that holds this generator's partitions
  * @param preload false starts from whatever an earlier run with the same seed and sizes left
+ * @param isAged whether the preloaded rows have varied timestamps, overwrites and deletes
  */
 public record WorkloadSettings(
         Family family,
@@ -34,6 +35,7 @@ public record WorkloadSettings(
         int generatorIndex,
         RingSlice ringSlice,
         boolean preload,
+        boolean isAged,
         ReadBack readBack) {
     public static final int MIN_VALUE_BYTES = 24;
     public static final int MAX_VALUE_BYTES = 1 << 20;
@@ -54,7 +56,7 @@ public record WorkloadSettings(
     }
 
     public WorkloadSettings {
-        checkRange("listenerCount", listenerCount, 1, 10_000_000);
+        checkRange("listenerCount", listenerCount, 1, 25_000_000);
         checkRange("zipfExponent", zipfExponent, 0, 10);
         checkRange("writeShare", writeShare, 0, 1);
         checkRange("hotPlaylistShare", hotPlaylistShare, 0, 1);
@@ -65,9 +67,10 @@ public record WorkloadSettings(
                 && (hotPlaylistShare > 0
                         || maxPartitionRows > 0
                         || maxValueBytes > MIN_VALUE_BYTES
+                        || isAged
                         || ringSlice.count() > 1)) {
             throw new IllegalArgumentException(
-                    "hotPlaylistShare, maxPartitionRows, maxValueBytes and ringSliceCount apply only to the zolt workload");
+                    "hotPlaylistShare, maxPartitionRows, maxValueBytes, isAged and ringSliceCount apply only to the zolt workload");
         }
     }
 
@@ -86,6 +89,7 @@ public record WorkloadSettings(
                 0,
                 RingSlice.WHOLE_RING,
                 true,
+                false,
                 ReadBack.ALL);
     }
 

@@ -8,14 +8,19 @@ import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.BulkExecutor;
 import dev.tutti.bench.load.OperationSource;
 import dev.tutti.bench.load.PendingOperation;
+import dev.tutti.bench.workload.RowStore.Partition;
 import dev.tutti.bench.workload.RowStore.Slice;
+import dev.tutti.bench.workload.RowStore.StoredRow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.ToLongBiFunction;
+import java.util.stream.IntStream;
 
 /** Zolt's mix of resume positions, likes and playlist edits, with every answer checked. Confined to its creator. */
 public final class ZoltWorkload implements Workload {
@@ -27,12 +32,12 @@ public final class ZoltWorkload implements Workload {
     private static final double LIBRARY_TAIL_EXPONENT = 0.8;
 
     private static final int MAX_BULK_ROWS = 100;
-    private static final int BULK_CONCURRENCY = 256;
+    private static final int BULK_CONCURRENCY = 512;
     private static final int HOT_LISTENER = 0;
 
     private final List<RowStore> stores;
     private final WorkloadSettings settings;
-    private final long startVersion = Versions.roundUp(Versions.readClockMicros(), false);
+    private final RowHistory history;
     private final CheckedTable resume;
     private final CheckedTable likes;
     private final CheckedTable playlist;
@@ -43,27 +48,26 @@ public final class ZoltWorkload implements Workload {
     public ZoltWorkload(List<RowStore> stores, WorkloadSettings settings, Violations violations) {
         this.stores = stores;
         this.settings = settings;
+        this.history = new RowHistory(Versions.roundUp(Versions.readClockMicros(), false), settings.isAged());
         this.seeds = new SplittableRandom(settings.computePartitionKey(0));
         this.readMode = settings.getReadMode();
-        this.resume = new CheckedTable(BenchTable.RESUME, _ -> RESUME_ROW_COUNT, startVersion, settings, violations);
+        this.resume = new CheckedTable(BenchTable.RESUME, _ -> RESUME_ROW_COUNT, history, settings, violations);
         this.likes = new CheckedTable(
-                BenchTable.LIKES, getLibrarySizes(BenchTable.LIKES, settings), startVersion, settings, violations);
+                BenchTable.LIKES, getLibrarySizes(BenchTable.LIKES, settings), history, settings, violations);
         this.playlist = new CheckedTable(
-                BenchTable.PLAYLIST,
-                getLibrarySizes(BenchTable.PLAYLIST, settings),
-                startVersion,
-                settings,
-                violations);
+                BenchTable.PLAYLIST, getLibrarySizes(BenchTable.PLAYLIST, settings), history, settings, violations);
     }
 
     @Override
     public void preload() {
-        forEachRange((store, table, listener, range) -> store.insertBackdated(
-                table.getPartition(listener),
-                range.startRow(),
-                range.endRow(),
-                startVersion,
-                DefaultConsistencyLevel.ALL));
+        if (settings.isAged() && hasRows(0)) {
+            throw new IllegalStateException("an earlier run's rows would hide the aged ones of seed=" + settings.seed()
+                    + "; pass --no-preload or another --seed");
+        }
+        preloadRows((_, _) -> true, history::computeInsertVersion);
+        if (settings.isAged()) {
+            preloadRows(history::isEdited, history::computeFinalVersion);
+        }
     }
 
     @Override
@@ -77,6 +81,10 @@ public final class ZoltWorkload implements Workload {
 
     @Override
     public List<OperationSource> createSources(double writeShare) {
+        if (settings.isAged() && !hasRows(settings.listenerCount() - 1)) {
+            throw new IllegalStateException("no earlier run has loaded listenerCount=%d of seed=%d; omit --no-preload"
+                    .formatted(settings.listenerCount(), settings.seed()));
+        }
         return stores.stream()
                 .<OperationSource>map(store -> new Source(store, seeds.split(), writeShare))
                 .toList();
@@ -91,6 +99,27 @@ public final class ZoltWorkload implements Workload {
                 1,
                 settings.maxPartitionRows(),
                 LIBRARY_TAIL_EXPONENT);
+    }
+
+    private boolean hasRows(int listener) {
+        return !stores.getFirst()
+                .read(resume.getPartition(listener), new Slice.First(), DefaultConsistencyLevel.QUORUM)
+                .toCompletableFuture()
+                .join()
+                .isEmpty();
+    }
+
+    private void preloadRows(BiPredicate<Partition, Integer> filter, ToLongBiFunction<Partition, Integer> versions) {
+        forEachRange((store, table, listener, range) -> {
+            Partition partition = table.getPartition(listener);
+            List<StoredRow> rows = IntStream.range(range.startRow(), range.endRow())
+                    .filter(row -> filter.test(partition, row))
+                    .mapToObj(row -> new StoredRow(row, versions.applyAsLong(partition, row)))
+                    .toList();
+            return rows.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : store.writeBackdated(partition, rows, DefaultConsistencyLevel.ALL);
+        });
     }
 
     private interface RangeRequest {

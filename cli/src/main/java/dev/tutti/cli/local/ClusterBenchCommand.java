@@ -4,7 +4,10 @@ import dev.tutti.bench.BenchCommand;
 import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.cli.support.CommandException;
 import dev.tutti.cli.support.CommandLines;
+import dev.tutti.cli.support.Quantities;
 import dev.tutti.cli.support.Subcommand;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.security.NodeCredentials.Account;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -37,13 +40,18 @@ final class ClusterBenchCommand extends Subcommand {
             description = "Where to create the temporary directory (default: ${DEFAULT-VALUE}).")
     Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
 
+    @Option(
+            names = "--keep",
+            description = "Keep the cluster in DIRECTORY/tutti-bench, and reuse it. Pass --no-preload to later runs.")
+    boolean keepsData;
+
     @Parameters(paramLabel = "ARGUMENT", description = "After --, the arguments of 'tutti bench', without --hosts.")
     List<String> benchArguments = List.of();
 
     @Override
     protected void run(PrintWriter output) throws IOException, GeneralSecurityException, InterruptedException {
         LocalClusterLayout layout = options.override(LayoutOptions.DEFAULT_LAYOUT);
-        try (var temporary = new TemporaryCluster(parentDirectory, layout);
+        try (var temporary = new TemporaryCluster(parentDirectory, layout, keepsData);
                 var outage = new RackOutage(temporary.getCluster(), output)) {
             String[] arguments = createArguments(temporary.getCluster());
             CommandLine bench = CommandLines.configure(new CommandLine(new BenchCommand()))
@@ -56,8 +64,21 @@ final class ClusterBenchCommand extends Subcommand {
             }
             output.println("Starting " + layout.nodeCount() + " nodes in " + temporary.getDirectory() + ".");
             temporary.getCluster().start();
-            if (bench.execute(arguments) != ExitCode.OK) {
+            int exitCode = bench.execute(arguments);
+            printDataSize(temporary.getCluster(), output);
+            if (exitCode != ExitCode.OK) {
                 throw new CommandException("the benchmark did not pass");
+            }
+        }
+    }
+
+    private static void printDataSize(LocalCluster cluster, PrintWriter output) {
+        String memoryLimit = cluster.getLayout().memoryLimit();
+        if (memoryLimit != null) {
+            try (AdminClient client = cluster.getNode(1).createAdminClient()) {
+                output.printf(
+                        "node1 holds %s of data, with --memory-limit=%s.%n",
+                        Quantities.formatBytes(client.call(AdminEndpoint.NODE).dataBytes()), memoryLimit);
             }
         }
     }

@@ -118,6 +118,9 @@ public final class ClusterCommand {
         protected void run(PrintWriter output) throws IOException, InterruptedException {
             List<LocalNode> nodes = selectRunningNodes();
             LocalCluster.stop(nodes);
+            for (LocalNode node : selectNodes()) {
+                node.releaseResources();
+            }
             output.println("Stopped " + formatCount(nodes.size(), "node") + ".");
         }
     }

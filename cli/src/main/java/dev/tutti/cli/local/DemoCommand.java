@@ -79,8 +79,8 @@ public final class DemoCommand extends Subcommand {
                 WorkloadSettings.createDefault(RandomGenerator.getDefault().nextLong(), listenerCount);
         var reporter = new TextReporter(output);
         Report report;
-        try (var temporary =
-                        new TemporaryCluster(parentDirectory, LocalClusterLayout.create(NODE_COUNT, subnet, Map.of()));
+        try (var temporary = new TemporaryCluster(
+                        parentDirectory, LocalClusterLayout.create(NODE_COUNT, subnet, Map.of()), false);
                 var outage = new RackOutage(temporary.getCluster(), output)) {
             output.printf("Starting %d nodes in 3 racks, in %s.%n", NODE_COUNT, temporary.getDirectory());
             temporary.getCluster().start();

@@ -45,6 +45,13 @@ final class LayoutOptions {
     @Nullable
     String heapSize;
 
+    @Option(
+            names = "--memory-limit",
+            paramLabel = "SIZE",
+            description = "Limit each node's memory, page cache included, with a control group.")
+    @Nullable
+    String memoryLimit;
+
     @Option(names = "--secure", description = "Generate credentials, and require TLS and logins.")
     boolean secure;
 
@@ -58,6 +65,7 @@ final class LayoutOptions {
                 allSettings,
                 Objects.requireNonNullElse(cpuLists, base.cpuLists()),
                 Objects.requireNonNullElse(heapSize, base.heapSize()),
+                memoryLimit == null ? base.memoryLimit() : memoryLimit,
                 secure || base.isSecure());
     }
 }

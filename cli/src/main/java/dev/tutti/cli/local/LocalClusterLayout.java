@@ -1,9 +1,11 @@
 package dev.tutti.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of a cluster of processes on this machine. Nodes are numbered from 1 and go to the racks in turn.
@@ -12,6 +14,7 @@ import java.util.stream.IntStream;
  * @param settings configuration keys for every node
  * @param cpuLists one {@code taskset} list per node, reused in turn; empty for no pinning
  * @param heapSize a fixed heap such as {@code 2g}; empty for a limit that follows the memory and nodeCount
+ * @param memoryLimit each node's memory with its page cache, such as {@code 2g}; null for no limit
  * @param isSecure whether the nodes use generated credentials and TLS
  */
 public record LocalClusterLayout(
@@ -21,6 +24,7 @@ public record LocalClusterLayout(
         Map<String, String> settings,
         List<String> cpuLists,
         String heapSize,
+        @JsonProperty(required = false) @Nullable String memoryLimit,
         boolean isSecure) {
     static final int MAX_NODE_COUNT = 254;
     private static final int MAX_SEED_COUNT = 3;
@@ -37,6 +41,9 @@ public record LocalClusterLayout(
         if (!heapSize.matches("(\\d+[mMgG])?")) {
             throw new IllegalArgumentException("--heap-size=" + heapSize + " must be like 512m or 2g");
         }
+        if (memoryLimit != null && !memoryLimit.matches("\\d+[mMgG]")) {
+            throw new IllegalArgumentException("--memory-limit=" + memoryLimit + " must be like 1400m or 6g");
+        }
         if (!cpuLists.stream().allMatch(cpus -> cpus.matches("\\d+([-,]\\d+)*"))) {
             throw new IllegalArgumentException("--cpus=" + String.join(":", cpuLists) + " must be like 0-1:2-3:4,6");
         }
@@ -44,7 +51,7 @@ public record LocalClusterLayout(
 
     /** Returns an unpinned layout in three racks, without credentials. */
     public static LocalClusterLayout create(int nodeCount, String subnet, Map<String, String> settings) {
-        return new LocalClusterLayout(nodeCount, 3, subnet, settings, List.of(), "", false);
+        return new LocalClusterLayout(nodeCount, 3, subnet, settings, List.of(), "", null, false);
     }
 
     public String getAddress(int nodeNumber) {

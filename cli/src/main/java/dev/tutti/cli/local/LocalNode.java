@@ -98,6 +98,11 @@ public final class LocalNode {
                 launcher.launchNode(number, arguments, getLogFile()).toHandle());
     }
 
+    /** Deletes the control group, if any. The process must have exited. */
+    void releaseResources() throws IOException {
+        launcher.releaseResources(number);
+    }
+
     /** Returns the end of the log under a heading, for error messages. */
     public String describeLog() {
         try (var reader = ReversedLinesFileReader.builder()

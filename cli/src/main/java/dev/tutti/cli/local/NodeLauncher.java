@@ -36,6 +36,11 @@ record NodeLauncher(LocalClusterLayout layout, boolean isDetached) {
         if (isDetached) {
             command.add("setsid");
         }
+        String memoryLimit = layout.memoryLimit();
+        if (memoryLimit != null) {
+            command.addAll(
+                    MemoryCgroup.locateGroup(layout.getAddress(nodeNumber)).createCommandPrefix(memoryLimit));
+        }
         List<String> cpuLists = layout.cpuLists();
         if (!cpuLists.isEmpty()) {
             command.addAll(List.of("taskset", "--cpu-list", cpuLists.get((nodeNumber - 1) % cpuLists.size())));
@@ -50,12 +55,19 @@ record NodeLauncher(LocalClusterLayout layout, boolean isDetached) {
         return builder.start();
     }
 
+    /** Frees what a node that has exited still holds outside its directory. */
+    void releaseResources(int nodeNumber) throws IOException {
+        if (layout.memoryLimit() != null) {
+            MemoryCgroup.locateGroup(layout.getAddress(nodeNumber)).deleteIfExists();
+        }
+    }
+
     /** A JVM sizes its heap and threads as if it had the machine to itself, so each node is told its share. */
     private void configureJvm(Map<String, String> environment) {
         var options = new ArrayList<String>();
         if (!layout.heapSize().isEmpty()) {
             environment.put("TUTTI_HEAP_SIZE", layout.heapSize());
-        } else if (!environment.containsKey("TUTTI_HEAP_SIZE")) {
+        } else if (layout.memoryLimit() == null && !environment.containsKey("TUTTI_HEAP_SIZE")) {
             long memoryMib = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                             .getTotalMemorySize()
                     >> 20;

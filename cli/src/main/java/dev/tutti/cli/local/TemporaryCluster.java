@@ -8,19 +8,28 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import org.apache.commons.io.file.PathUtils;
 
-/** A {@link LocalCluster} in a new directory. Closing it, or this process's exit, kills its nodes and deletes it. */
+/** A {@link LocalCluster} whose nodes end when it is closed or this process exits. */
 final class TemporaryCluster implements AutoCloseable {
     private final Path directory;
     private final LocalCluster cluster;
+    private final boolean keepsData;
     private boolean closed;
 
-    TemporaryCluster(Path parentDirectory, LocalClusterLayout layout) throws IOException, GeneralSecurityException {
-        directory = Files.createTempDirectory(Files.createDirectories(parentDirectory), "tutti-");
+    /** @param keepsData whether to reuse and keep one subdirectory of parentDirectory, instead of deleting a new one */
+    TemporaryCluster(Path parentDirectory, LocalClusterLayout layout, boolean keepsData)
+            throws IOException, GeneralSecurityException {
+        this.keepsData = keepsData;
+        directory = keepsData
+                ? parentDirectory.resolve("tutti-bench")
+                : Files.createTempDirectory(Files.createDirectories(parentDirectory), "tutti-");
         try {
             cluster = LocalCluster.create(directory, layout, false);
         } catch (RuntimeException e) {
-            PathUtils.deleteDirectory(directory);
+            deleteUnlessKept();
             throw e;
+        }
+        if (cluster.getNodes().stream().anyMatch(LocalNode::isRunning)) {
+            throw new CommandException("another run is using the cluster in " + directory);
         }
         Runtime.getRuntime().addShutdownHook(new Thread(this::close, "delete-cluster"));
     }
@@ -41,11 +50,20 @@ final class TemporaryCluster implements AutoCloseable {
         closed = true;
         try {
             LocalCluster.kill(cluster.getNodes());
-            PathUtils.deleteDirectory(directory);
+            for (LocalNode node : cluster.getNodes()) {
+                node.releaseResources();
+            }
+            deleteUnlessKept();
         } catch (IOException e) {
-            throw new CommandException("cannot delete " + directory + ": " + Errors.describeError(e), e);
+            throw new CommandException("cannot clean up " + directory + ": " + Errors.describeError(e), e);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void deleteUnlessKept() throws IOException {
+        if (!keepsData) {
+            PathUtils.deleteDirectory(directory);
         }
     }
 }
