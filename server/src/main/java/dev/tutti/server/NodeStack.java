@@ -135,6 +135,7 @@ public final class NodeStack implements AutoCloseable {
                 getControlLoop(),
                 threads.getShardLoops(),
                 dataNode.getDataServices(),
+                threads.getStalls(),
                 configuration.client().slowRequestThresholdNanos());
         CqlService cql = CqlService.create(
                 configuration.cql(),

@@ -60,7 +60,7 @@ public record HistoryChecker(
         if (unreadCount > 0) {
             unmetConditions.add(unreadCount + " written partitions have no successful final read at ALL");
         }
-        return new Report(List.of(), List.of(), counts, violations.summarize(), unmetConditions);
+        return new Report(List.of(), List.of(), List.of(), counts, violations.summarize(), unmetConditions);
     }
 
     private static Map<Long, List<Entry>> loadPartitions(List<Path> files, long pass, long passCount)

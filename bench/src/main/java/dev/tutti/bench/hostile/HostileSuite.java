@@ -76,7 +76,7 @@ public final class HostileSuite {
         if (results.keySet().stream().anyMatch(name -> name.endsWith(DriverErrors.CLOSED_CONNECTION))) {
             unmetConditions.add("no client is disconnected");
         }
-        return new Report(List.of(), List.of(), results, violations.summarize(), unmetConditions);
+        return new Report(List.of(), List.of(), List.of(), results, violations.summarize(), unmetConditions);
     }
 
     private boolean canContinue(CompletableFuture<Void> probeRun) {

@@ -1,5 +1,6 @@
 package dev.tutti.bench.load;
 
+import dev.tutti.bench.tail.TailAnalyzer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends requests from one thread per source, from construction until {@link #close}. Confined to its creator. */
 public final class LoadGenerator implements AutoCloseable {
+    private final TailAnalyzer tail;
     private final List<Sender> senders = new ArrayList<>();
     private final List<CompletableFuture<Void>> terminations = new ArrayList<>();
     private final CpuMeter cpuMeter;
@@ -14,16 +16,23 @@ public final class LoadGenerator implements AutoCloseable {
     private long sampleStartNanos = System.nanoTime();
 
     /** @param requestTimeout the least latency recorded for a failed request */
-    public LoadGenerator(List<OperationSource> sources, Pace pace, Duration requestTimeout, CpuMeter cpuMeter) {
+    public LoadGenerator(
+            List<OperationSource> sources, TailAnalyzer tail, Pace pace, Duration requestTimeout, CpuMeter cpuMeter) {
+        this.tail = tail;
         this.cpuMeter = cpuMeter;
         cpuMeter.drainInto(new Sample());
         diskMeter.drainInto(new Sample());
         for (OperationSource source : sources) {
-            var sender = new Sender(source, senders.size(), sources.size(), pace, requestTimeout);
+            var sender = new Sender(
+                    source, tail.getSession(senders.size()), senders.size(), sources.size(), pace, requestTimeout);
             var threadBuilder = Thread.ofPlatform().daemon().name("bench-sender-" + senders.size());
             senders.add(sender);
             terminations.add(CompletableFuture.runAsync(sender, threadBuilder::start));
         }
+    }
+
+    public TailAnalyzer getTail() {
+        return tail;
     }
 
     public void setPace(Pace pace) {

@@ -2,6 +2,7 @@ package dev.tutti.bench.load;
 
 import dev.tutti.bench.client.DriverErrors;
 import dev.tutti.bench.client.SessionPool;
+import dev.tutti.bench.tail.SessionTail;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class Sender implements Runnable {
     private static final long MAX_PARK_NANOS = 10_000_000;
 
     private final OperationSource source;
+    private final SessionTail tail;
     private final int senderCount;
     private final long failureMicros;
     private final SplittableRandom random;
@@ -38,8 +40,15 @@ final class Sender implements Runnable {
 
     private boolean lastWasWrite;
 
-    Sender(OperationSource source, int senderIndex, int senderCount, Pace pace, Duration requestTimeout) {
+    Sender(
+            OperationSource source,
+            SessionTail tail,
+            int senderIndex,
+            int senderCount,
+            Pace pace,
+            Duration requestTimeout) {
         this.source = source;
+        this.tail = tail;
         this.senderCount = senderCount;
         this.pace = pace;
         this.failureMicros = requestTimeout.toNanos() / 1000;
@@ -86,7 +95,7 @@ final class Sender implements Runnable {
             }
             sendDelayMicros.recordValue(delayNanos / 1000);
             if (inFlightCount.get() < MAX_IN_FLIGHT) {
-                send(scheduledNanos);
+                send(scheduledNanos, scheduledNanos + delayNanos);
             } else {
                 // Attributing drops to the kind last sent approximates the workload's mix.
                 recordFailure(lastWasWrite, 0, DriverErrors.CLIENT_OVERFLOW);
@@ -99,7 +108,8 @@ final class Sender implements Runnable {
         int limit = Math.min(Math.ceilDiv(saturation.concurrency(), senderCount), MAX_IN_FLIGHT);
         while (saturation.equals(pace)) {
             if (inFlightCount.get() < limit) {
-                send(System.nanoTime());
+                long nowNanos = System.nanoTime();
+                send(nowNanos, nowNanos);
                 continue;
             }
             blockedThread = Thread.currentThread();
@@ -110,12 +120,14 @@ final class Sender implements Runnable {
         }
     }
 
-    private void send(long scheduledNanos) {
+    private void send(long scheduledNanos, long sentNanos) {
         PendingOperation operation = source.startOperation();
         lastWasWrite = operation.isWrite();
         inFlightCount.incrementAndGet();
         operation.completion().whenComplete((_, failure) -> {
-            long micros = (System.nanoTime() - scheduledNanos) / 1000;
+            long endNanos = System.nanoTime();
+            long micros = (endNanos - scheduledNanos) / 1000;
+            tail.recordRequest(scheduledNanos, sentNanos, endNanos, operation.isWrite());
             if (failure == null) {
                 getRecorder(operation.isWrite()).recordValue(micros);
             } else {
@@ -125,6 +137,7 @@ final class Sender implements Runnable {
             inFlightCount.decrementAndGet();
             LockSupport.unpark(blockedThread);
         });
+        tail.probeIoThread(sentNanos);
     }
 
     private void recordFailure(boolean isWrite, long micros, String errorClass) {

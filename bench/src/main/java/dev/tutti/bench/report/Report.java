@@ -3,6 +3,7 @@ package dev.tutti.bench.report;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tutti.bench.check.Violations;
 import dev.tutti.bench.load.Window;
+import dev.tutti.bench.tail.TailSecond;
 import java.util.List;
 import java.util.Map;
 
@@ -16,6 +17,7 @@ import java.util.Map;
 public record Report(
         List<Window> windows,
         List<Window> phases,
+        List<TailSecond> seconds,
         Map<String, Double> results,
         Violations.Summary violations,
         List<String> unmetConditions) {

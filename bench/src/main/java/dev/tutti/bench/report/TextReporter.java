@@ -1,8 +1,14 @@
 package dev.tutti.bench.report;
 
 import dev.tutti.bench.load.Window;
+import dev.tutti.bench.tail.TailAnalyzer;
+import dev.tutti.bench.tail.TailSecond;
 import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Prints progress and reports as text. Confined to the thread that runs the benchmark. */
 public final class TextReporter {
@@ -17,6 +23,9 @@ public final class TextReporter {
                     "CPU us srv/cli",
                     "steal %",
                     "disk reads/MB/s");
+
+    private static final int WORST_SECOND_COUNT = 5;
+    private static final int MAX_CAUSE_COUNT = 4;
 
     private final PrintWriter output;
     private boolean headerPrinted;
@@ -64,8 +73,38 @@ public final class TextReporter {
             printLine("%nTotals%n%s", HEADER);
             report.phases().forEach(this::printWindow);
         }
+        printCauses(report);
         printLine("");
         report.results().forEach((name, value) -> printLine(value % 1 == 0 ? "%s: %.0f" : "%s: %.2f", name, value));
+    }
+
+    private void printCauses(Report report) {
+        double warmUpEndSeconds = report.phases().stream()
+                .filter(phase -> phase.phase().equals("warm-up"))
+                .mapToDouble(phase -> phase.startSeconds() + phase.durationSeconds())
+                .max()
+                .orElse(0);
+        List<TailSecond> seconds = report.seconds().stream()
+                .filter(second -> second.endSeconds() - 0.5 > warmUpEndSeconds)
+                .toList();
+        if (seconds.isEmpty()) {
+            return;
+        }
+        printLine("%nCauses of the slowest 1%%: %s", formatCauses(TailAnalyzer.averageCauses(seconds)));
+        seconds.stream()
+                .sorted(Comparator.comparingDouble(TailSecond::p99Millis).reversed())
+                .limit(WORST_SECOND_COUNT)
+                .sorted(Comparator.comparingDouble(TailSecond::endSeconds))
+                .forEach(second -> printLine(
+                        "  second %.0f, p99 %.2f ms: %s",
+                        second.endSeconds(), second.p99Millis(), formatCauses(second.causePercents())));
+    }
+
+    private static String formatCauses(Map<String, Double> percents) {
+        return percents.entrySet().stream()
+                .limit(MAX_CAUSE_COUNT)
+                .map(entry -> Math.round(entry.getValue()) + "% " + entry.getKey())
+                .collect(Collectors.joining(", "));
     }
 
     private void printWindow(Window window) {

@@ -9,12 +9,15 @@ import dev.tutti.bench.load.Sample;
 import dev.tutti.bench.load.Window;
 import dev.tutti.bench.report.Report;
 import dev.tutti.bench.report.TextReporter;
+import dev.tutti.bench.tail.TailAnalyzer;
+import dev.tutti.bench.tail.TailSecond;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -35,6 +38,9 @@ public final class BenchRun {
     private final Map<String, Double> results = new LinkedHashMap<>();
     private final List<String> unmetConditions = new ArrayList<>();
     private double elapsedSeconds;
+
+    /** Completes when the windows so far have been explained, which happens beside the following ones. */
+    private CompletableFuture<List<TailSecond>> seconds = CompletableFuture.completedFuture(new ArrayList<>());
 
     /** The total of a phase and its windows. */
     public record Phase(Window total, List<Window> windows) {}
@@ -63,7 +69,8 @@ public final class BenchRun {
     }
 
     public LoadGenerator startLoad(List<OperationSource> sources, Pace pace) {
-        return new LoadGenerator(sources, pace, requestTimeout, new CpuMeter(cluster::getServerPids));
+        var tail = new TailAnalyzer(sources.size(), System.nanoTime(), elapsedSeconds);
+        return new LoadGenerator(sources, tail, pace, requestTimeout, new CpuMeter(cluster::getServerPids));
     }
 
     /** Measures for {@code duration}, in equal windows that are shortened to fit it. */
@@ -129,6 +136,7 @@ public final class BenchRun {
         return new Report(
                 List.copyOf(windows),
                 List.copyOf(phases),
+                List.copyOf(seconds.join()),
                 new LinkedHashMap<>(results),
                 violations.summarize(),
                 List.copyOf(unmetConditions));
@@ -145,6 +153,7 @@ public final class BenchRun {
             Future<Map<String, Double>> counters = startTask(cluster::readCounters);
             Sample sample = load.takeSample(window);
             counters.cancel(true);
+            explainSeconds(load.getTail());
             Window summary = sample.summarize(
                     name, elapsedSeconds, counters.state() == Future.State.SUCCESS ? counters.resultNow() : Map.of());
             elapsedSeconds += summary.durationSeconds();
@@ -158,6 +167,16 @@ public final class BenchRun {
             phases.add(phase.total());
         }
         return phase;
+    }
+
+    private void explainSeconds(TailAnalyzer tail) {
+        seconds = seconds.thenApplyAsync(
+                explained -> {
+                    long nowNanos = System.nanoTime();
+                    explained.addAll(tail.explainSeconds(nowNanos, cluster.readStalls()));
+                    return explained;
+                },
+                Thread.ofPlatform().daemon().name("bench-tail")::start);
     }
 
     private static <T> Future<T> startTask(Callable<T> callable) {

@@ -1,5 +1,6 @@
 package dev.tutti.bench.scenario;
 
+import dev.tutti.bench.tail.ObservedStall;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,5 +39,10 @@ public interface ClusterControl {
      */
     default Map<String, Double> readCounters() throws IOException, InterruptedException {
         return Map.of();
+    }
+
+    /** Returns the servers' stalls that no earlier call has returned, by this machine's wall clock. */
+    default List<ObservedStall> readStalls() {
+        return List.of();
     }
 }

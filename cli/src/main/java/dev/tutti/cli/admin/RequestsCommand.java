@@ -44,7 +44,7 @@ public final class RequestsCommand extends AdminCommand {
         }
         var requestsByNode = new TreeMap<>(requestsByOtherNode);
         requestsByNode.put(status.reportingAddress(), report.slowRequests());
-        var slowRequests = new TextTable("slow request", "token", "coordinator", "time", "latency", "outcome");
+        var slowRequests = new TextTable("slow request", "token", "coordinator", "time", "latency", "outcome", "cause");
         requestsByNode.entrySet().stream()
                 .flatMap(node -> node.getValue().stream().map(request -> Map.entry(node.getKey(), request)))
                 .sorted(Comparator.comparingLong(entry -> -entry.getValue().timeMillis()))
@@ -74,6 +74,7 @@ public final class RequestsCommand extends AdminCommand {
                 coordinator,
                 Instant.ofEpochMilli(request.timeMillis()),
                 Quantities.formatMicros(request.latencyMicros()),
-                request.outcome());
+                request.outcome(),
+                Objects.toString(request.cause(), "-"));
     }
 }

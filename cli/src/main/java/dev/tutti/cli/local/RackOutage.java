@@ -1,17 +1,22 @@
 package dev.tutti.cli.local;
 
 import dev.tutti.bench.scenario.ClusterControl;
+import dev.tutti.bench.tail.ObservedStall;
 import dev.tutti.cli.admin.Statuses;
 import dev.tutti.cli.admin.VerifyCommand;
 import dev.tutti.server.api.AdminClient;
 import dev.tutti.server.api.AdminEndpoint;
 import dev.tutti.server.api.AdminException;
 import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.Stall;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -25,6 +30,9 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
     private final String rack;
     private final AdminClient client;
     private final PrintWriter output;
+
+    /** By address, the end of the last stall that has been read. */
+    private final Map<String, Long> stallEndMicros = new HashMap<>();
 
     public RackOutage(LocalCluster cluster, PrintWriter output) {
         this.cluster = cluster;
@@ -112,6 +120,37 @@ public final class RackOutage implements ClusterControl, AutoCloseable {
         } catch (AdminException _) {
             // A node that is down or starting has counted nothing.
         }
+    }
+
+    @Override
+    public synchronized List<ObservedStall> readStalls() {
+        var result = new ArrayList<ObservedStall>();
+        for (LocalNode node : cluster.getNodes()) {
+            try (AdminClient nodeClient = node.createAdminClient()) {
+                var request = new Stall.Request(stallEndMicros.getOrDefault(node.getAddress(), 0L));
+                for (Stall stall :
+                        nodeClient.call(AdminEndpoint.STALLS, request).stalls()) {
+                    stallEndMicros.merge(node.getAddress(), stall.computeEndMicros(), Math::max);
+                    result.add(new ObservedStall(
+                            describeStall(node, stall),
+                            stall.startMicros(),
+                            stall.computeEndMicros(),
+                            !stall.isOfLog()));
+                }
+            } catch (AdminException _) {
+                // A node that is down or starting has no stalls to report.
+            }
+        }
+        return result;
+    }
+
+    private static String describeStall(LocalNode node, Stall stall) {
+        String task = switch (stall.cause()) {
+            case TASK, BACKGROUND_STEP, COLD_CODE -> " " + stall.task();
+            default -> stall.isOfLog() && stall.cause() != Stall.Cause.LOG_SYNC ? " of the log" : "";
+        };
+        return node.getAddress() + " "
+                + stall.cause().name().toLowerCase(Locale.ROOT).replace('_', ' ') + task;
     }
 
     @Override

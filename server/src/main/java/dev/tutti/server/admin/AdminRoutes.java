@@ -100,6 +100,10 @@ final class AdminRoutes {
                         AdminEndpoint.PLACEMENT,
                         request -> CompletableFuture.completedFuture(
                                 Placement.compute(getCluster().getMetadata(), request.keyspace()))),
+                HttpRoute.ofEndpoint(
+                        AdminEndpoint.STALLS,
+                        request -> CompletableFuture.completedFuture(
+                                target.getMonitor().reportStalls(request))),
                 HttpRoute.ofEndpoint(AdminEndpoint.FOUND, _ -> target.foundCluster()),
                 createCommand(AdminEndpoint.REPAIR, this::startRepair),
                 createCommand(AdminEndpoint.FLUSH, _ -> target.getDataNode().flush()),

@@ -95,6 +95,8 @@ public record AdminEndpoint<Q, R>(String path, boolean isCommand, Class<Q> reque
     public static final AdminEndpoint<Empty, NodeReport> NODE = createQuery("node", NodeReport.class);
     public static final AdminEndpoint<Empty, NodeHistory> HISTORY = createQuery("history", NodeHistory.class);
     public static final AdminEndpoint<Empty, RequestReport> REQUESTS = createQuery("requests", RequestReport.class);
+    public static final AdminEndpoint<Stall.Request, Stall.Report> STALLS =
+            new AdminEndpoint<>("/api/stalls", true, Stall.Request.class, Stall.Report.class);
     public static final AdminEndpoint<Placement.Request, Placement> PLACEMENT =
             new AdminEndpoint<>("/api/placement", true, Placement.Request.class, Placement.class);
 

@@ -14,11 +14,13 @@ public record RequestReport(List<SlowRequest> slowRequests) {
      * @param statement the verb and table, without values
      * @param outcome OK or the CQL error code
      * @param token that of the only partition; null for a scan, for several partitions, and from an earlier release
+     * @param cause see {@link Stall.Cause}; null from an earlier release
      */
     public record SlowRequest(
             long timeMillis,
             String statement,
             long latencyMicros,
             String outcome,
-            @JsonProperty(required = false) @Nullable Long token) {}
+            @JsonProperty(required = false) @Nullable Long token,
+            @JsonProperty(required = false) @Nullable String cause) {}
 }

@@ -47,7 +47,8 @@ final class NodeMetrics {
     }
 
     static MetricSnapshots collect(
-            NodeSample node, ClusterService cluster, RequestTally requests, NodeThreads threads) {
+            NodeSample node, ClusterService cluster, RequestMonitor monitor, NodeThreads threads) {
+        RequestTally requests = monitor.getTotal();
         var collector = new NodeMetrics(node);
         collector.addLatencies(requests);
         collector.addCounters(
@@ -56,6 +57,12 @@ final class NodeMetrics {
                 List.of(ErrorCode.values()),
                 error -> createLabel("error", error),
                 requests::getErrorCount);
+        collector.addCounters(
+                "slow_requests",
+                "The slowest 1% of the statements, if over 1 ms, by where their time went",
+                monitor.getTailCauseCounts().entrySet(),
+                entry -> Labels.of("cause", entry.getKey().toLowerCase(Locale.ROOT)),
+                Map.Entry::getValue);
         collector.addCounter(
                 "backdated_writes",
                 "Write requests with a timestamp older than the grace period",

@@ -9,6 +9,7 @@ import dev.tutti.server.api.NodeHistory;
 import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.RequestReport;
+import dev.tutti.server.api.Stall;
 import dev.tutti.server.runtime.NodeThreads;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Instant;
@@ -71,13 +72,15 @@ public final class NodeMonitor {
 
     public CompletableFuture<MetricSnapshots> getMetrics() {
         return takeSnapshot()
-                .thenApplyAsync(
-                        snapshot -> NodeMetrics.collect(snapshot, node.getCluster(), requests.getTotal(), threads),
-                        loop);
+                .thenApplyAsync(snapshot -> NodeMetrics.collect(snapshot, node.getCluster(), requests, threads), loop);
     }
 
     public CompletableFuture<RequestReport> getRequestReport() {
         return CompletableFuture.supplyAsync(requests::createReport, loop);
+    }
+
+    public Stall.Report reportStalls(Stall.Request request) {
+        return new Stall.Report(threads.getStalls().listStalls(request.afterMicros()));
     }
 
     public CompletableFuture<NodeHistory> getHistory() {

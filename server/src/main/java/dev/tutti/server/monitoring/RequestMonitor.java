@@ -15,6 +15,9 @@ import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.RequestReport.SlowRequest;
 import dev.tutti.server.monitoring.PartitionSampler.Partition;
 import dev.tutti.server.monitoring.PartitionSampler.Sample;
+import dev.tutti.server.stall.StallDetector;
+import dev.tutti.server.stall.StallIndex;
+import dev.tutti.server.stall.StallLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -41,13 +45,36 @@ public final class RequestMonitor implements RequestObserver {
     /** A partition that was sampled less often may stand out by chance. */
     private static final int MIN_HOT_SAMPLE_COUNT = 12;
 
-    private record Period(RequestTally tally, List<SlowRequest> slowRequests, Sample sample) {}
+    /** Earlier stalls explain hardly any request of the last period. */
+    private static final long MAX_STALL_AGE_NANOS = TimeUnit.SECONDS.toNanos(SAMPLING_PERIOD_SECONDS + 3);
+
+    private record UnexplainedRequest(
+            long endMicros,
+            long latencyMicros,
+            RequestKind kind,
+            String statement,
+            @Nullable ErrorCode error,
+            long token) {
+        SlowRequest explain(StallIndex stalls) {
+            return new SlowRequest(
+                    endMicros / 1_000,
+                    statement,
+                    latencyMicros,
+                    error == null ? "OK" : error.name(),
+                    token == NO_TOKEN ? null : token,
+                    stalls.findCause(endMicros - latencyMicros, endMicros, kind == RequestKind.WRITE));
+        }
+    }
+
+    private record Period(
+            RequestTally tally, List<UnexplainedRequest> slowRequests, SlowRequestSampler tail, Sample sample) {}
 
     private static final class ShardRecorder {
         private final EventLoop loop;
         private final PartitionSampler sampler;
         private RequestTally tally = new RequestTally();
-        private List<SlowRequest> slowRequests = new ArrayList<>();
+        private List<UnexplainedRequest> slowRequests = new ArrayList<>();
+        private SlowRequestSampler tail = new SlowRequestSampler();
 
         ShardRecorder(EventLoop loop, DataService dataService) {
             this.loop = loop;
@@ -55,7 +82,8 @@ public final class RequestMonitor implements RequestObserver {
         }
 
         Period endPeriod() {
-            var period = new Period(tally, slowRequests, sampler.takeSample());
+            var period = new Period(tally, slowRequests, tail, sampler.takeSample());
+            tail = new SlowRequestSampler();
             tally = new RequestTally();
             slowRequests = new ArrayList<>();
             return period;
@@ -63,6 +91,7 @@ public final class RequestMonitor implements RequestObserver {
     }
 
     private final EventLoop controlLoop;
+    private final StallLog stalls;
     private final long slowThresholdNanos;
     private final ShardRecorder[] recorders;
     private final RequestTally total = new RequestTally();
@@ -71,12 +100,18 @@ public final class RequestMonitor implements RequestObserver {
     private long failuresPerSecond;
     private long requestsPerSecond;
     private long p99Micros;
+    private final Map<String, Double> tailCauseCounts = new TreeMap<>();
+
+    /** Requests above this latency are among the slowest 1%, by the last period. */
+    private volatile long tailThresholdNanos = StallDetector.THRESHOLD_NANOS;
 
     public RequestMonitor(
             EventLoop controlLoop,
             List<? extends EventLoop> shardLoops,
             List<DataService> dataServices,
+            StallLog stalls,
             long slowThresholdNanos) {
+        this.stalls = stalls;
         this.controlLoop = controlLoop;
         this.slowThresholdNanos = slowThresholdNanos;
         recorders = IntStream.range(0, shardLoops.size())
@@ -106,15 +141,19 @@ public final class RequestMonitor implements RequestObserver {
             long token) {
         ShardRecorder recorder = recorders[shardIndex];
         recorder.tally.recordRequest(kind, error, latencyNanos, description);
+        if (latencyNanos > tailThresholdNanos && kind != RequestKind.OTHER) {
+            recorder.tail.recordRequest(latencyNanos, kind == RequestKind.WRITE, recorder.loop.getRandom());
+        }
         if (latencyNanos > slowThresholdNanos
                 && kind != RequestKind.OTHER
                 && recorder.slowRequests.size() < MAX_SLOW_REQUEST_COUNT) {
-            recorder.slowRequests.add(new SlowRequest(
-                    System.currentTimeMillis(),
-                    description,
+            recorder.slowRequests.add(new UnexplainedRequest(
+                    StallLog.convertToMicros(System.nanoTime()),
                     latencyNanos / 1_000,
-                    error == null ? "OK" : error.name(),
-                    token == NO_TOKEN ? null : token));
+                    kind,
+                    description,
+                    error,
+                    token));
         }
     }
 
@@ -125,6 +164,11 @@ public final class RequestMonitor implements RequestObserver {
 
     RequestTally getTotal() {
         return total;
+    }
+
+    /** Returns how many of the slowest 1% of the requests have had each cause. */
+    Map<String, Double> getTailCauseCounts() {
+        return tailCauseCounts;
     }
 
     RequestReport createReport() {
@@ -191,7 +235,13 @@ public final class RequestMonitor implements RequestObserver {
         p99Micros = latest.computeDataLatencyMicros().getValueAtPercentile(99);
         hotPartitionRates =
                 findHotPartitions(periods.stream().map(Period::sample).toList());
-        periods.forEach(period -> period.slowRequests().forEach(slowRequests::addFirst));
+        tailThresholdNanos = Math.max(StallDetector.THRESHOLD_NANOS, p99Micros * 1_000);
+        var index =
+                new StallIndex(stalls.listStalls(StallLog.convertToMicros(System.nanoTime() - MAX_STALL_AGE_NANOS)));
+        for (Period period : periods) {
+            period.tail().addCauses(index, tailCauseCounts);
+            period.slowRequests().forEach(request -> slowRequests.addFirst(request.explain(index)));
+        }
         while (slowRequests.size() > MAX_SLOW_REQUEST_COUNT) {
             slowRequests.removeLast();
         }

@@ -1,5 +1,8 @@
 package dev.tutti.server.runtime;
 
+import dev.tutti.server.stall.StallDetector;
+import dev.tutti.server.stall.StallLog;
+import dev.tutti.server.stall.ThreadProbe;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.management.ManagementFactory;
@@ -25,6 +28,12 @@ final class LoopThread {
         void handleIterationEnd(LoopThread thread, Iteration iteration);
     }
 
+    /** Where a thread reports the time for which it has held up requests. */
+    record Recorders(LoopOverruns overruns, StallLog stalls, boolean isLog) {}
+
+    /** Stands for no time. The monotonic clock returns it so rarely that the missed stall does not matter. */
+    private static final long NO_TIME = 0;
+
     /** A request passes through this many rounds of tasks when it goes to another loop of the thread and back. */
     private static final int MIN_TASK_ROUND_COUNT = 4;
 
@@ -43,12 +52,19 @@ final class LoopThread {
     private final ManualIoEventLoop poller;
     private final Policy policy;
     private final LoopOverruns overruns;
+    private final ThreadProbe probe = new ThreadProbe();
+    private final StallDetector stallDetector;
     private final Consumer<Throwable> failureListener;
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final Queue<NettyEventLoop> arrivingLoops = new ConcurrentLinkedQueue<>();
     private volatile boolean isStopped;
     private long iterationStartCpuNanos;
     private long workNanos;
+    private long firstTaskNanos;
+
+    /** When another thread first queued a task that this one has not looked for yet. */
+    private volatile long wakeupNanos;
+
     private int nextBackgroundIndex;
 
     /** The time by which steps have exceeded their budgets. Otherwise long steps would take most of a busy thread. */
@@ -58,9 +74,10 @@ final class LoopThread {
     private long recordedNanos;
 
     /** @param failureListener told, on this thread, of the exception that stopped it */
-    LoopThread(String name, Policy policy, LoopOverruns overruns, Consumer<Throwable> failureListener) {
+    LoopThread(String name, Policy policy, Recorders recorders, Consumer<Throwable> failureListener) {
         this.policy = policy;
-        this.overruns = overruns;
+        overruns = recorders.overruns();
+        stallDetector = new StallDetector(recorders.stalls(), name, recorders.isLog(), probe::readCounters);
         this.failureListener = failureListener;
         thread = new FastThreadLocalThread(this::runUntilStopped, name);
         thread.setDaemon(true);
@@ -92,6 +109,13 @@ final class LoopThread {
 
     ManualIoEventLoop getPoller() {
         return poller;
+    }
+
+    /** Notes that another thread has queued a task, to measure how long this one takes to react. Thread-safe. */
+    void recordForeignTask() {
+        if (wakeupNanos == NO_TIME) {
+            wakeupNanos = System.nanoTime();
+        }
     }
 
     /** Makes this thread run a loop that no other thread runs. Returns false if it has stopped. Thread-safe. */
@@ -138,9 +162,13 @@ final class LoopThread {
      * @param name see {@link LoopOverruns#recordOverrun}
      */
     long runTimed(Object name, Runnable task) {
-        long startNanos = System.nanoTime() - recordedNanos;
+        long nowNanos = System.nanoTime();
+        firstTaskNanos = firstTaskNanos == NO_TIME ? nowNanos : firstTaskNanos;
+        long startNanos = nowNanos - recordedNanos;
         task.run();
-        long durationNanos = System.nanoTime() - recordedNanos - startNanos;
+        nowNanos = System.nanoTime();
+        long durationNanos = nowNanos - recordedNanos - startNanos;
+        stallDetector.recordTask(name, nowNanos, durationNanos);
         if (durationNanos > LoopOverruns.THRESHOLD_NANOS) {
             long cpuNanos = THREADS.getCurrentThreadCpuTime() - iterationStartCpuNanos;
             overruns.recordOverrun(name, durationNanos, Math.min(durationNanos, cpuNanos));
@@ -151,7 +179,8 @@ final class LoopThread {
 
     private void runUntilStopped() {
         ThreadPriorities.setCurrentThreadPriority(false);
-        try {
+        try (probe) {
+            probe.open();
             while (!isStopped) {
                 runIteration();
             }
@@ -172,8 +201,9 @@ final class LoopThread {
 
     private void runIteration() {
         workNanos = 0;
+        firstTaskNanos = NO_TIME;
         attachArrivingLoops();
-        pollSockets();
+        long startNanos = pollSockets();
         for (NettyEventLoop loop : loops) {
             loop.getIoLoop().runDueTasks();
             loop.takeForeignTasks(false);
@@ -183,14 +213,17 @@ final class LoopThread {
         }
         runTasks();
         flushOutput();
-        runBackgroundSteps();
+        long backgroundStartNanos = System.nanoTime();
+        runBackgroundSteps(backgroundStartNanos);
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
         long busyNanos = cpuNanos - iterationStartCpuNanos;
         iterationStartCpuNanos = cpuNanos;
+        long endNanos = System.nanoTime();
+        stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
         policy.handleIterationEnd(
                 this,
                 new Iteration(
-                        System.nanoTime(),
+                        endNanos,
                         busyNanos,
                         Math.min(workNanos, busyNanos),
                         matchesAnyLoop(NettyEventLoop::hasLocalTasks)));
@@ -205,7 +238,9 @@ final class LoopThread {
         }
     }
 
-    private void pollSockets() {
+    /** Waits for work and handles the sockets' input. Returns when the wait ended. */
+    private long pollSockets() {
+        long pollNanos = System.nanoTime();
         long delayNanos = Long.MAX_VALUE;
         for (NettyEventLoop loop : loops) {
             delayNanos = Math.min(delayNanos, loop.getIoLoop().getTimerDelayNanos());
@@ -215,6 +250,15 @@ final class LoopThread {
         } else {
             poller.run(delayNanos);
         }
+        long startNanos = firstTaskNanos == NO_TIME ? System.nanoTime() : firstTaskNanos;
+        long idleNanos = Math.min(delayNanos, startNanos - pollNanos);
+        long foreignNanos = wakeupNanos;
+        if (foreignNanos != NO_TIME) {
+            wakeupNanos = NO_TIME;
+            idleNanos = Math.clamp(foreignNanos - pollNanos, 0, idleNanos);
+        }
+        stallDetector.recordWakeup(pollNanos + idleNanos, startNanos);
+        return startNanos;
     }
 
     private void runTasks() {
@@ -246,8 +290,7 @@ final class LoopThread {
     }
 
     /** The loops take turns, and share one budget. */
-    private void runBackgroundSteps() {
-        long startNanos = System.nanoTime();
+    private void runBackgroundSteps(long startNanos) {
         long budgetNanos =
                 Math.max(MIN_BACKGROUND_BUDGET_NANOS, workNanos / WORK_PER_BACKGROUND_RATIO) - backgroundDebtNanos;
         for (int idleCount = 0; idleCount < loops.size() && System.nanoTime() - startNanos < budgetNanos; ) {

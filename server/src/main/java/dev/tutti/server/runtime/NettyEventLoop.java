@@ -93,6 +93,7 @@ public final class NettyEventLoop implements EventLoop {
         if (ioLoop.inEventLoop()) {
             localTasks.add(task);
         } else if (!thread.isStopped()) {
+            thread.recordForeignTask();
             foreignTasks.add(task);
             ioLoop.wakeUp();
         }

@@ -2,6 +2,7 @@ package dev.tutti.server.runtime;
 
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.server.config.HeapDivision;
+import dev.tutti.server.stall.StallLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -24,6 +25,7 @@ public final class NodeThreads implements AutoCloseable {
     private final List<ExecutorService> pools = new ArrayList<>();
     private final List<ExecutorService> backupPools;
     private final LoopOverruns overruns = new LoopOverruns();
+    private final StallLog stalls = new StallLog();
     private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
     private final NettyEventLoop logLoop;
@@ -42,7 +44,9 @@ public final class NodeThreads implements AutoCloseable {
         backupPools = List.of(backupPool, copyPool);
         var memoryBudget = HeapDivision.ofThisProcess(shardCount).createMemoryBudget();
         BiFunction<String, LoopThread.Policy, LoopThread> createThread = (name, policy) -> {
-            var thread = new LoopThread(namePrefix + "-" + name, policy, overruns, failureListener);
+            // No request waits for the control loop.
+            var recorders = new LoopThread.Recorders(overruns, name.equals("control") ? new StallLog() : stalls, false);
+            var thread = new LoopThread(namePrefix + "-" + name, policy, recorders, failureListener);
             loopThreads.add(thread);
             return thread;
         };
@@ -62,8 +66,11 @@ public final class NodeThreads implements AutoCloseable {
                 (index, policy) -> createThread.apply("shard-" + index, policy),
                 (shard, thread) -> createLoop.apply("shard-" + shard, thread));
         // Writing on the loop's own thread saves two wake-ups per sync. Its overruns are expected.
-        var logThread =
-                new LoopThread(namePrefix + "-log", LoopThread.Policy.NONE, new LoopOverruns(), failureListener);
+        var logThread = new LoopThread(
+                namePrefix + "-log",
+                LoopThread.Policy.NONE,
+                new LoopThread.Recorders(new LoopOverruns(), stalls, true),
+                failureListener);
         loopThreads.add(logThread);
         logLoop = new NettyEventLoop(
                 logThread, memoryBudget, workClass -> workClass == WorkClass.LOG ? Runnable::run : backgroundPool);
@@ -77,6 +84,10 @@ public final class NodeThreads implements AutoCloseable {
 
     public LoopOverruns getOverruns() {
         return overruns;
+    }
+
+    public StallLog getStalls() {
+        return stalls;
     }
 
     /** Returns the loop of the write-ahead log, which blocks while it writes. */

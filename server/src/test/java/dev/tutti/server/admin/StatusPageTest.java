@@ -54,9 +54,9 @@ class StatusPageTest {
     private static final String MARKUP = "SELECT <b>zolt</b>.likes";
     private static final String LONG_TABLE_NAME = "zolt.playlist_tracks_by_listener_and_added_at_v2";
     private static final RequestReport REQUESTS =
-            new RequestReport(List.of(new SlowRequest(0, MARKUP, 61_000, "OK", null)));
+            new RequestReport(List.of(new SlowRequest(0, MARKUP, 61_000, "OK", null, null)));
     private static final SlowRequest REMOTE_REQUEST =
-            new SlowRequest(1_000, "SELECT " + LONG_TABLE_NAME, 2_000_000, "READ_TIMEOUT", Long.MIN_VALUE + 1);
+            new SlowRequest(1_000, "SELECT " + LONG_TABLE_NAME, 2_000_000, "READ_TIMEOUT", Long.MIN_VALUE + 1, "GC");
     private static final HotPartition HOT_PARTITION =
             new HotPartition(LONG_TABLE_NAME, Long.MAX_VALUE, 7_000, List.of("10.0.0.1", "10.0.0.2", "10.0.0.3"));
     private static final int PHONE_WIDTH = 390;
