@@ -61,6 +61,8 @@ final class LoopThread {
     private long iterationStartCpuNanos;
     private long workNanos;
     private long firstTaskNanos;
+    long spinNanos;
+    private long spunNanos;
 
     /** When another thread first queued a task that this one has not looked for yet. */
     private volatile long wakeupNanos;
@@ -216,7 +218,7 @@ final class LoopThread {
         long backgroundStartNanos = System.nanoTime();
         runBackgroundSteps(backgroundStartNanos);
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        long busyNanos = cpuNanos - iterationStartCpuNanos;
+        long busyNanos = Math.max(0, cpuNanos - iterationStartCpuNanos - spunNanos);
         iterationStartCpuNanos = cpuNanos;
         long endNanos = System.nanoTime();
         stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
@@ -245,7 +247,24 @@ final class LoopThread {
         for (NettyEventLoop loop : loops) {
             delayNanos = Math.min(delayNanos, loop.getIoLoop().getTimerDelayNanos());
         }
-        if (delayNanos == 0) {
+        spunNanos = 0;
+        boolean hasWork = false;
+        long spinStartNanos = pollNanos;
+        while (spunNanos < Math.min(spinNanos, delayNanos)) {
+            hasWork = poller.runNow() > 0
+                    || firstTaskNanos != NO_TIME
+                    || !arrivingLoops.isEmpty()
+                    || matchesAnyLoop(NettyEventLoop::hasWork);
+            if (hasWork) {
+                break;
+            }
+            pollNanos = System.nanoTime();
+            spunNanos = pollNanos - spinStartNanos;
+        }
+        delayNanos = hasWork ? 0 : Math.max(0, delayNanos - spunNanos);
+        if (hasWork) {
+            // Polled already.
+        } else if (delayNanos == 0) {
             poller.runNow();
         } else {
             poller.run(delayNanos);

@@ -1,5 +1,6 @@
 package dev.tutti.server.runtime;
 
+import dev.tutti.core.Experiment;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.server.config.HeapDivision;
 import dev.tutti.server.stall.StallLog;
@@ -68,7 +69,7 @@ public final class NodeThreads implements AutoCloseable {
         // Writing on the loop's own thread saves two wake-ups per sync. Its overruns are expected.
         var logThread = new LoopThread(
                 namePrefix + "-log",
-                LoopThread.Policy.NONE,
+                (thread, _) -> thread.spinNanos = Experiment.get("ls", 0) * 1000,
                 new LoopThread.Recorders(new LoopOverruns(), stalls, true),
                 failureListener);
         loopThreads.add(logThread);
