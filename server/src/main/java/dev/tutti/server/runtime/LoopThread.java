@@ -61,8 +61,6 @@ final class LoopThread {
     private long iterationStartCpuNanos;
     private long workNanos;
     private long firstTaskNanos;
-    long spinNanos;
-    private long spunNanos;
 
     /** When another thread first queued a task that this one has not looked for yet. */
     private volatile long wakeupNanos;
@@ -218,7 +216,7 @@ final class LoopThread {
         long backgroundStartNanos = System.nanoTime();
         runBackgroundSteps(backgroundStartNanos);
         long cpuNanos = THREADS.getCurrentThreadCpuTime();
-        long busyNanos = Math.max(0, cpuNanos - iterationStartCpuNanos - spunNanos);
+        long busyNanos = cpuNanos - iterationStartCpuNanos;
         iterationStartCpuNanos = cpuNanos;
         long endNanos = System.nanoTime();
         stallDetector.recordIteration(startNanos, endNanos, busyNanos, endNanos - backgroundStartNanos);
@@ -247,24 +245,7 @@ final class LoopThread {
         for (NettyEventLoop loop : loops) {
             delayNanos = Math.min(delayNanos, loop.getIoLoop().getTimerDelayNanos());
         }
-        spunNanos = 0;
-        boolean hasWork = false;
-        long spinStartNanos = pollNanos;
-        while (spunNanos < Math.min(spinNanos, delayNanos)) {
-            hasWork = poller.runNow() > 0
-                    || firstTaskNanos != NO_TIME
-                    || !arrivingLoops.isEmpty()
-                    || matchesAnyLoop(NettyEventLoop::hasWork);
-            if (hasWork) {
-                break;
-            }
-            pollNanos = System.nanoTime();
-            spunNanos = pollNanos - spinStartNanos;
-        }
-        delayNanos = hasWork ? 0 : Math.max(0, delayNanos - spunNanos);
-        if (hasWork) {
-            // Polled already.
-        } else if (delayNanos == 0) {
+        if (delayNanos == 0) {
             poller.runNow();
         } else {
             poller.run(delayNanos);

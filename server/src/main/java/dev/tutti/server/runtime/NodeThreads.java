@@ -1,6 +1,5 @@
 package dev.tutti.server.runtime;
 
-import dev.tutti.core.Experiment;
 import dev.tutti.core.runtime.WorkClass;
 import dev.tutti.server.config.HeapDivision;
 import dev.tutti.server.stall.StallLog;
@@ -69,7 +68,7 @@ public final class NodeThreads implements AutoCloseable {
         // Writing on the loop's own thread saves two wake-ups per sync. Its overruns are expected.
         var logThread = new LoopThread(
                 namePrefix + "-log",
-                (thread, _) -> thread.spinNanos = Experiment.get("ls", 0) * 1000,
+                LoopThread.Policy.NONE,
                 new LoopThread.Recorders(new LoopOverruns(), stalls, true),
                 failureListener);
         loopThreads.add(logThread);

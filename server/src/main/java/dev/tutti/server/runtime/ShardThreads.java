@@ -1,8 +1,6 @@
 package dev.tutti.server.runtime;
 
-import dev.tutti.core.Experiment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -13,7 +11,6 @@ import java.util.function.BiFunction;
  * journal/design/shard-threads.md. Thread-safe.
  */
 public final class ShardThreads {
-    static final BitSet ALL = Linux.getAffinity();
     private final List<LoopThread> threads = new ArrayList<>();
     private final List<NettyEventLoop> loops = new ArrayList<>();
     private final ThreadCountPolicy countPolicy;
@@ -21,7 +18,6 @@ public final class ShardThreads {
     /** Confined to its thread. */
     private final class ThreadState implements LoopThread.Policy {
         private final int index;
-        private long lastPin;
         private final Pacer pacer = new Pacer();
 
         ThreadState(int index) {
@@ -30,20 +26,7 @@ public final class ShardThreads {
 
         @Override
         public void handleIterationEnd(LoopThread thread, Iteration iteration) {
-            thread.spinNanos = index < getActiveCount() ? Experiment.get("spin", 0) * 1000 : 0;
-            long pin = Experiment.get("pin", 0);
-            if (pin != lastPin) {
-                lastPin = pin;
-                var mask = new BitSet();
-                mask.set(ALL.stream().toArray()[index % ALL.cardinality()]);
-                Linux.setAffinity(0, pin == 0 ? ALL : mask);
-            }
-            int fixed = (int) Math.min(loops.size(), Experiment.get("t", 0));
-            if (fixed > 0) {
-                if (fixed != getActiveCount()) {
-                    setActiveCount(fixed);
-                }
-            } else if (countPolicy.recordIteration(index, iteration)) {
+            if (countPolicy.recordIteration(index, iteration)) {
                 threads.forEach(each -> each.getPoller().wakeup());
             }
             int threadCount = getActiveCount();
@@ -54,7 +37,7 @@ public final class ShardThreads {
             }
             long pauseNanos = pacer.computePauseNanos(iteration);
             // With several threads a request would wait for a pause at each hop between them.
-            if (pauseNanos > 0 && threadCount == 1 && thread.spinNanos == 0) {
+            if (pauseNanos > 0 && threadCount == 1) {
                 LockSupport.parkNanos(pauseNanos);
             }
         }
