@@ -14,8 +14,10 @@ import java.util.UUID;
 /**
  * One node's view of the cluster, for operators.
  *
+ * @param canCoordinate whether the peers confirm the wall clock, or the time before its step
  * @param isClusterClockSet whether the node can assign HLC times, without which it refuses writes
  * @param clockOffsetMicros this node's wall time minus the median of its peers'
+ * @param clockStepBackMicros see {@link TimeService#computeStepBackMicros}
  * @param clusterClockLagMicros the trusted wall time minus the time of HLC times and purging
  * @param isAcceptorFenced whether this node is an acceptor that may not vote until its peers have confirmed its disk
  * @param movingRangeCount the number of (keyspace, range) pairs that are moving
@@ -28,8 +30,10 @@ public record MembershipStatus(
         int localNodeId,
         boolean isClockMeasured,
         boolean isClockTrusted,
+        boolean canCoordinate,
         boolean isClusterClockSet,
         long clockOffsetMicros,
+        long clockStepBackMicros,
         long clusterClockLagMicros,
         boolean isAcceptorFenced,
         int movingRangeCount,
@@ -86,8 +90,10 @@ public record MembershipStatus(
                 cluster.getLocalNodeId(),
                 time.isClockMeasured(),
                 time.isClockTrusted(),
+                time.canCoordinate(),
                 time.getClusterClock().isSet(),
                 time.computeOffsetMicros(),
+                time.computeStepBackMicros(),
                 time.getClusterClock().getLagMicros(),
                 isAcceptorFenced,
                 metadata.countRanges(ReplicaSet::isMoving),

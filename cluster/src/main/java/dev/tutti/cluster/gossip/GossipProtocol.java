@@ -28,7 +28,15 @@ final class GossipProtocol {
         }
     }
 
-    record Ack(long epoch, long wallMicros, long clusterMicros, long bootId, long sequence, long[] rumors) {
+    /** @param heldStepMicros the step of the wall clock that wallMicros leaves out; 0 from protocol version 4 */
+    record Ack(
+            long epoch,
+            long wallMicros,
+            long heldStepMicros,
+            long clusterMicros,
+            long bootId,
+            long sequence,
+            long[] rumors) {
         Ack {
             requireNonNull(rumors, "rumors");
         }
@@ -38,7 +46,7 @@ final class GossipProtocol {
     record IndirectPing(UUID clusterId, int targetId) implements MemberContext.Request {}
 
     /** The clocks of an {@link Ack}. */
-    record ClockReading(long wallMicros, long clusterMicros) {}
+    record ClockReading(long wallMicros, long heldStepMicros, long clusterMicros) {}
 
     /** A negative one still proves that the prober's own network works. */
     record IndirectAck(boolean isReachable, @Nullable ClockReading targetClocks) {}

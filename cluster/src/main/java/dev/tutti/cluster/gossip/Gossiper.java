@@ -164,7 +164,9 @@ public final class Gossiper {
     /** The first sample must come from a direct answer, which carries an epoch; see {@link MetadataLease#recordPeerEpoch}. */
     private void recordRelayedClocks(int nodeId, @Nullable ClockReading clocks, long sendNanos) {
         if (clocks != null && context.time().isClockMeasured()) {
-            context.time().recordSample(nodeId, clocks.wallMicros(), clocks.clusterMicros(), sendNanos);
+            context.time()
+                    .recordSample(
+                            nodeId, clocks.wallMicros(), clocks.heldStepMicros(), clocks.clusterMicros(), sendNanos);
         }
     }
 

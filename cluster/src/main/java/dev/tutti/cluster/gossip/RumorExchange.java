@@ -84,7 +84,8 @@ final class RumorExchange {
     /** Probes a member without exchanging rumors. Never fails. */
     CompletableFuture<IndirectAck> checkReachable(int nodeId, long timeoutNanos) {
         return sendProbe(nodeId, timeoutNanos)
-                .thenApply(ack -> new IndirectAck(true, new ClockReading(ack.wallMicros(), ack.clusterMicros())))
+                .thenApply(ack -> new IndirectAck(
+                        true, new ClockReading(ack.wallMicros(), ack.heldStepMicros(), ack.clusterMicros())))
                 .exceptionally(_ -> new IndirectAck(false, null));
     }
 
@@ -120,7 +121,9 @@ final class RumorExchange {
                     // A shard that sees the clock confirmed by this peer must also see the peer alive.
                     mergeRumors(ack.rumors());
                     lease.recordPeerEpoch(ack.epoch());
-                    context.time().recordSample(nodeId, ack.wallMicros(), ack.clusterMicros(), sendNanos);
+                    context.time()
+                            .recordSample(
+                                    nodeId, ack.wallMicros(), ack.heldStepMicros(), ack.clusterMicros(), sendNanos);
                     context.time().getClusterClock().acceptPeerEstimate(ack.clusterMicros());
                     fetcher.noticeEpoch(ack.epoch(), target.address());
                     return ack;
@@ -147,6 +150,7 @@ final class RumorExchange {
         return CompletableFuture.completedFuture(new Ack(
                 Math.max(context.getMetadata().getEpoch(), lease.getRefusedEpoch()),
                 context.time().getAnnouncedMicros(),
+                context.time().getHeldStepMicros(),
                 context.time().getClusterClock().getEstimateMicros(),
                 bootId,
                 table.getSequence(),

@@ -76,8 +76,11 @@ final class WriteSurvey {
         context.log().addListener(this::handleMetadata);
         handleMetadata(context.getMetadata());
         context.loop().scheduleRepeatedly(context.intervalNanos(), () -> {
-            gates.forEach(WriteGate::removeObsoleteState);
-            replicaTimestamps.forEach(timestamps -> timestamps.removeFutureTimestamps(clock.getWallMicros()));
+            // During a step, a timestamp that is far ahead of the clock may have been accepted by the new time.
+            if (!context.time().getClockStep().isShared()) {
+                gates.forEach(WriteGate::removeObsoleteState);
+                replicaTimestamps.forEach(timestamps -> timestamps.removeFutureTimestamps(clock.getWallMicros()));
+            }
         });
     }
 

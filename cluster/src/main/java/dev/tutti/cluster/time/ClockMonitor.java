@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Compares this node's wall clock with its peers'. A sample is a peer's wall time minus the local monotonic time, so
  * it stays valid when the local wall clock jumps, and the jump shows at once. Peers are told of a jump only once it has
- * stood for {@link #JUMP_HOLD_PERIOD}, so clocks that jump together do not confirm each other before that. Confined to
- * the control loop, but for {@link #invalidateSamples} and the methods that change nothing.
+ * stood for {@link #JUMP_HOLD_PERIOD}, so clocks that jump together do not confirm each other before that. Meanwhile
+ * requests run by the earlier time; see {@link ClockStep}. Confined to the control loop, but for {@link #invalidateSamples} and the methods that change nothing.
  */
 final class ClockMonitor {
     private static final Duration JUMP_HOLD_PERIOD = Duration.ofSeconds(20);
@@ -25,18 +25,30 @@ final class ClockMonitor {
     /** A pause between reading the two clocks looks like a jump, so a negative verdict is measured again. */
     private static final int MEASUREMENT_ATTEMPT_COUNT = 2;
 
+    /** A step of exactly twice the allowed offset is measured with this much error, and is still tolerated. */
+    private static final long STEP_MEASUREMENT_ERROR_MICROS = 1_000;
+
     /** A tick that comes more than this many probe intervals after the last one ends a gap; see {@link DriftBound}. */
     private static final int MAX_TICK_INTERVALS = 2;
 
     /**
      * @param originMicros the peer's wall time minus the elapsed time
+     * @param heldStepMicros the step of the peer's wall clock that originMicros leaves out
      * @param estimateOriginMicros the peer's estimate of the cluster clock minus the elapsed time
      * @param sendMicros the elapsed time at which the exchange began
      * @param driftMicros the value of the drift bound when it ended
      * @param excessErrorMicros by how much the possible error of originMicros exceeds that of a prompt exchange
      */
     private record Sample(
-            long originMicros, long estimateOriginMicros, long sendMicros, long driftMicros, long excessErrorMicros) {}
+            long originMicros,
+            long heldStepMicros,
+            long estimateOriginMicros,
+            long sendMicros,
+            long driftMicros,
+            long excessErrorMicros) {}
+
+    /** At elapsedMicros, the peers confirmed a wall time of originMicros plus the elapsed time. */
+    private record Confirmation(long originMicros, long elapsedMicros) {}
 
     private final Clock clock;
     private final long maxOffsetMicros;
@@ -55,7 +67,11 @@ final class ClockMonitor {
     private long tickTimeoutMicros = Long.MAX_VALUE / 2;
     private long lastTickMicros;
     private volatile boolean isOnlyMember;
-    private volatile boolean wasEverTrusted;
+    private volatile @Nullable Confirmation lastConfirmation;
+
+    /** The highest {@link RequestTime#getMaxSharedWallMicros} of any tick. */
+    private volatile long maxServedWallMicros;
+
     private final StableReading localReading;
 
     /** The sample that peers take of this node. */
@@ -71,8 +87,8 @@ final class ClockMonitor {
     }
 
     /**
-     * Returns the wall time if this node and the peers that agree with it outnumber the peers that do not, or else null.
-     * The verdict and the result come from one reading, since a jump or a new sample may fall between two.
+     * Returns the wall time if this node and the peers that agree with it outnumber the peers that do not, and else
+     * {@link #readTimeBeforeStep}. The verdict and the result come from one reading, since a jump or a new sample may fall between two.
      */
     @Nullable
     RequestTime readTrustedTime() {
@@ -87,7 +103,50 @@ final class ClockMonitor {
                         wallMicros, monotonicNanos, computeUncertaintyMicros(peerSamples, wallMicros, elapsedMicros));
             }
         }
-        return null;
+        return readTimeBeforeStep();
+    }
+
+    /**
+     * Returns the time that the wall clock would show without its steps since the last confirmation, or null unless the
+     * peers confirm that time. A step that the peers do not share is left out only during the hold.
+     */
+    @Nullable
+    RequestTime readTimeBeforeStep() {
+        Confirmation confirmation = lastConfirmation;
+        Sample[] peerSamples = samples;
+        if (confirmation == null || !isConfirmed(peerSamples, confirmation.originMicros())) {
+            return null;
+        }
+        long monotonicNanos = clock.getMonotonicNanos();
+        long elapsedMicros = toElapsedMicros(monotonicNanos);
+        long localSample = clock.getWallMicros() - elapsedMicros;
+        boolean isShared = isStepShared(peerSamples, localSample);
+        if (!isShared
+                && elapsedMicros - confirmation.elapsedMicros() > TimeUnit.MICROSECONDS.convert(JUMP_HOLD_PERIOD)) {
+            return null;
+        }
+        long stepMicros = localSample - confirmation.originMicros();
+        boolean isTolerated = Math.abs(stepMicros) <= 2 * maxOffsetMicros + STEP_MEASUREMENT_ERROR_MICROS;
+        long wallMicros = confirmation.originMicros() + elapsedMicros;
+        return new RequestTime(
+                wallMicros,
+                monotonicNanos,
+                computeUncertaintyMicros(peerSamples, wallMicros, elapsedMicros),
+                new ClockStep(stepMicros, isTolerated, isShared));
+    }
+
+    private boolean isStepShared(Sample[] peerSamples, long localSample) {
+        int agreementCount = 0;
+        for (Sample sample : peerSamples) {
+            agreementCount += agrees(sample.originMicros() + sample.heldStepMicros(), localSample) ? 1 : 0;
+        }
+        return isOnlyMember || isAtLeastHalf(agreementCount, peerSamples);
+    }
+
+    /** See {@link TimeService#computeStepBackMicros}. */
+    long computeStepBackMicros() {
+        long stepBackMicros = maxServedWallMicros - clock.getWallMicros();
+        return stepBackMicros > maxOffsetMicros && isTrusted() ? stepBackMicros : 0;
     }
 
     boolean isTrusted() {
@@ -165,9 +224,19 @@ final class ClockMonitor {
     /** See {@link ClusterClock#getReportedWallMicros}. */
     long getReportedWallMicros(boolean acceptsUncertainty) {
         long minWallMicros = getMinWallMicros(acceptsUncertainty ? Long.MAX_VALUE : toleranceMicros);
-        return minWallMicros == Long.MIN_VALUE && !wasEverTrusted && samples.length <= 1
-                ? getAnnouncedMicros()
-                : minWallMicros;
+        if (minWallMicros != Long.MIN_VALUE) {
+            return minWallMicros;
+        }
+        if (lastConfirmation == null && samples.length <= 1) {
+            return getAnnouncedMicros();
+        }
+        RequestTime time = readTimeBeforeStep();
+        if (time == null || (time.uncertaintyMicros() > 0 && !acceptsUncertainty)) {
+            return Long.MIN_VALUE;
+        }
+        // The peers end their holds at different moments, and must not refute each other then.
+        long driftMicros = computeMaxDriftMicros(samples, time.wallMicros(), toElapsedMicros(time.monotonicNanos()));
+        return time.wallMicros() - driftMicros + Math.min(0, time.step().getSharedMicros());
     }
 
     /** Returns the possible drift since the latest sample that confirms wallMicros, or else since the oldest one. */
@@ -199,8 +268,18 @@ final class ClockMonitor {
         tickTimeoutMicros = MAX_TICK_INTERVALS * intervalMicros;
         toleranceMicros = Math.max(maxOffsetMicros, intervalMicros / 2);
         continueDriftBound(elapsedMicros, isPunctual ? tickTimeoutMicros : 0);
-        if (!wasEverTrusted && isTrusted()) {
-            wasEverTrusted = true;
+        recordConfirmation();
+    }
+
+    private void recordConfirmation() {
+        RequestTime time = readTrustedTime();
+        if (time == null) {
+            return;
+        }
+        maxServedWallMicros = Math.max(maxServedWallMicros, time.getMaxSharedWallMicros());
+        if (time.step().equals(ClockStep.NONE)) {
+            long elapsedMicros = toElapsedMicros(time.monotonicNanos());
+            lastConfirmation = new Confirmation(time.wallMicros() - elapsedMicros, elapsedMicros);
         }
     }
 
@@ -230,6 +309,10 @@ final class ClockMonitor {
         for (Sample sample : peerSamples) {
             agreementCount += confirms(sample, localSample) ? 1 : 0;
         }
+        return isAtLeastHalf(agreementCount, peerSamples);
+    }
+
+    private static boolean isAtLeastHalf(int agreementCount, Sample[] peerSamples) {
         return agreementCount > 0 && 2 * agreementCount >= peerSamples.length;
     }
 
@@ -253,6 +336,12 @@ final class ClockMonitor {
         return (agrees(announcedSample, localSample) ? localSample : announcedSample) + getElapsedMicros();
     }
 
+    /** Returns the jump that {@link #getAnnouncedMicros} lacks. */
+    long getHeldStepMicros() {
+        long localSample = measureLocalClock();
+        return agrees(announcedSample, localSample) ? 0 : localSample - announcedSample;
+    }
+
     /** Ends the hold of a jump once it has stood, or if the peers or the cluster clock confirm the new time. */
     void updateAnnouncedTime(boolean matchesClusterClock) {
         long localSample = measureLocalClock();
@@ -271,7 +360,7 @@ final class ClockMonitor {
     void setOnlyMember(boolean newValue) {
         if (isOnlyMember && !newValue) {
             // The cluster's time has been this node's; that stands until the first new member is measured.
-            samples = new Sample[] {createSample(announcedSample, announcedSample, getElapsedMicros(), 0)};
+            samples = new Sample[] {createSample(announcedSample, 0, announcedSample, getElapsedMicros(), 0)};
         }
         isOnlyMember = newValue;
     }
@@ -280,7 +369,7 @@ final class ClockMonitor {
      * Records a peer's clocks, read between sendNanos and now. A slow exchange is ignored if the verdict depends on when in
      * that time they were read.
      */
-    void recordSample(int nodeId, long peerWallMicros, long peerEstimateMicros, long sendNanos) {
+    void recordSample(int nodeId, long peerWallMicros, long heldStepMicros, long peerEstimateMicros, long sendNanos) {
         long roundTripNanos = clock.getMonotonicNanos() - sendNanos;
         long readMicros = toElapsedMicros(sendNanos + roundTripNanos / 2);
         long excessErrorMicros = Math.max(0, TimeUnit.NANOSECONDS.toMicros(roundTripNanos) - maxOffsetMicros / 2) / 2;
@@ -293,6 +382,7 @@ final class ClockMonitor {
                 nodeId,
                 createSample(
                         peerWallMicros - readMicros,
+                        heldStepMicros,
                         peerEstimateMicros - readMicros,
                         toElapsedMicros(sendNanos),
                         excessErrorMicros));
@@ -300,11 +390,18 @@ final class ClockMonitor {
             samplesByNodeId.pollFirstEntry();
         }
         publishSamples();
+        recordConfirmation();
     }
 
-    private Sample createSample(long originMicros, long estimateOriginMicros, long sendMicros, long excessErrorMicros) {
+    private Sample createSample(
+            long originMicros,
+            long heldStepMicros,
+            long estimateOriginMicros,
+            long sendMicros,
+            long excessErrorMicros) {
         return new Sample(
                 originMicros,
+                heldStepMicros,
                 estimateOriginMicros,
                 sendMicros,
                 driftBound.getDriftMicros(getElapsedMicros()),

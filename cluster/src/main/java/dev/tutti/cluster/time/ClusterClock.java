@@ -104,8 +104,8 @@ public final class ClusterClock {
     }
 
     /**
-     * Returns the time by which a peer checks whether it was paused: {@link #getMinWallMicros}, or the unconfirmed time of a
-     * node that has started and has too few peers to be outvoted. Its only peer may be the paused one.
+     * Returns the time by which a peer checks whether it was paused: {@link #getMinWallMicros}, the same for the time before a {@link ClockStep}, or
+     * the unconfirmed time of a node that has started and has too few peers to be outvoted. Its only peer may be the paused one.
      *
      * @param acceptsUncertainty if false, the result is Long.MIN_VALUE while the clock awaits confirmation
      */

@@ -21,7 +21,7 @@ public final class TimeService {
         clusterClock = new ClusterClock(clock, monitor, maxOffset);
     }
 
-    /** Returns the time for one request, or null unless {@link #isClockTrusted}. */
+    /** Returns the time for one request, or null unless {@link #canCoordinate}. */
     public @Nullable RequestTime readRequestTime() {
         return monitor.readTrustedTime();
     }
@@ -34,7 +34,33 @@ public final class TimeService {
         return monitor.isTrusted();
     }
 
-    /** The same for wallMicros, which the caller has just read. The clock may have been corrected since. */
+    /** Returns whether the peers confirm the wall clock, or the time before its {@link ClockStep}. */
+    public boolean canCoordinate() {
+        return monitor.isTrusted() || monitor.readTimeBeforeStep() != null;
+    }
+
+    /** Returns the step that {@link #readRequestTime} now leaves out. */
+    public ClockStep getClockStep() {
+        RequestTime time = monitor.isTrusted() ? null : monitor.readTimeBeforeStep();
+        return time == null ? ClockStep.NONE : time.step();
+    }
+
+    /** Returns {@link RequestTime#getMaxSharedWallMicros} for now, or else the unconfirmed wall time. It allocates only in a step. */
+    public long readMaxSharedWallMicros() {
+        long wallMicros = clock.getWallMicros();
+        RequestTime time = monitor.isWallTimeTrusted(wallMicros) ? null : monitor.readTimeBeforeStep();
+        return time == null ? wallMicros : time.getMaxSharedWallMicros();
+    }
+
+    /**
+     * Returns how far the trusted wall time is behind a time by which this process has accepted timestamps, or 0 if that is
+     * within the allowed offset. Writes with such timestamps outrank new ones for that long.
+     */
+    public long computeStepBackMicros() {
+        return monitor.computeStepBackMicros();
+    }
+
+    /** Like {@link #isClockTrusted} for wallMicros, which the caller has just read. The clock may have been corrected since. */
     public boolean isWallTimeTrusted(long wallMicros) {
         return monitor.isWallTimeTrusted(wallMicros);
     }
@@ -74,9 +100,15 @@ public final class TimeService {
         return monitor.getAnnouncedMicros();
     }
 
+    /** Returns the jump that {@link #getAnnouncedMicros} lacks. */
+    public long getHeldStepMicros() {
+        return monitor.getHeldStepMicros();
+    }
+
     /** Records a peer's wall clock and cluster clock, read between sendNanos and now. Call it on the control loop. */
-    public void recordSample(int nodeId, long peerWallMicros, long peerEstimateMicros, long sendNanos) {
-        monitor.recordSample(nodeId, peerWallMicros, peerEstimateMicros, sendNanos);
+    public void recordSample(
+            int nodeId, long peerWallMicros, long heldStepMicros, long peerEstimateMicros, long sendNanos) {
+        monitor.recordSample(nodeId, peerWallMicros, heldStepMicros, peerEstimateMicros, sendNanos);
     }
 
     /** The only member of a cluster needs no peer's confirmation. Call it on the control loop. */

@@ -227,7 +227,7 @@ class ClusterClockTest implements Clock {
             elapsedMicros += requestMillis * 1_000;
             long peerWallMicros = START + elapsedMicros + peerErrorMillis * 1_000;
             elapsedMicros += responseMillis * 1_000;
-            monitor.recordSample(0, peerWallMicros, ClusterClock.UNKNOWN, sendNanos);
+            monitor.recordSample(0, peerWallMicros, 0, ClusterClock.UNKNOWN, sendNanos);
         }
     }
 
@@ -242,7 +242,7 @@ class ClusterClockTest implements Clock {
         peerErrorsMicros = errorsMicros;
         for (int nodeId = 0; nodeId < errorsMicros.length; nodeId++) {
             monitor.recordSample(
-                    nodeId, START + elapsedMicros + errorsMicros[nodeId], ClusterClock.UNKNOWN, getMonotonicNanos());
+                    nodeId, START + elapsedMicros + errorsMicros[nodeId], 0, ClusterClock.UNKNOWN, getMonotonicNanos());
         }
     }
 

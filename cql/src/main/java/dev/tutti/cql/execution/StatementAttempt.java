@@ -239,8 +239,7 @@ public final class StatementAttempt {
     public RequestTime requireCertainTime(String action) {
         if (getTime().isUncertain()) {
             throw new CqlException(
-                    ErrorCode.IS_BOOTSTRAPPING,
-                    "no peer has confirmed this node's clock recently, so it cannot " + action);
+                    ErrorCode.IS_BOOTSTRAPPING, getTime().describeUncertainty() + ", so it cannot " + action);
         }
         return getTime();
     }

@@ -34,7 +34,7 @@ final class WriteClockPolicy {
      */
     static void checkClientClock(StatementAttempt attempt, boolean allowsLag) {
         long timestamp = attempt.getOptions().timestampMicros();
-        if (timestamp != QueryOptions.NO_TIMESTAMP) {
+        if (timestamp != QueryOptions.NO_TIMESTAMP && !isWithinLimitsAfterStep(attempt, timestamp, allowsLag)) {
             checkLead(attempt, timestamp, "The request's timestamp", FAST_CLIENT_REMEDY);
             if (!allowsLag) {
                 checkLag(attempt, timestamp);
@@ -50,7 +50,9 @@ final class WriteClockPolicy {
      */
     static void checkStatementTimes(StatementAttempt attempt, long explicitTimestamp, boolean hasTtl) {
         if (explicitTimestamp != QueryOptions.NO_TIMESTAMP) {
-            checkLead(attempt, explicitTimestamp, "USING TIMESTAMP", "Correct the clock that it came from");
+            if (!isWithinLimitsAfterStep(attempt, explicitTimestamp, /* allowsLag= */ true)) {
+                checkLead(attempt, explicitTimestamp, "USING TIMESTAMP", "Correct the clock that it came from");
+            }
         } else if (attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP) {
             attempt.requireCertainTime("assign a timestamp to a write that has none");
         }
@@ -59,12 +61,39 @@ final class WriteClockPolicy {
         }
     }
 
+    /**
+     * Clients may have stepped with the nodes. A step of this node alone does not count, or a client on the same machine could
+     * hide later writes.
+     */
+    private static boolean isWithinLimitsAfterStep(StatementAttempt attempt, long timestamp, boolean allowsLag) {
+        RequestTime time = attempt.getTime();
+        if (!time.step().isShared()) {
+            return false;
+        }
+        long stepMicros = time.step().micros();
+        long arrivalMicros = time.toWallMicros(attempt.getContext().getArrivalNanos());
+        return computeExcessLeadMicros(attempt, timestamp, time.wallMicros() + stepMicros) <= 0
+                && (allowsLag || isWithinMaxLag(attempt, timestamp, arrivalMicros + stepMicros));
+    }
+
+    private static long computeExcessLeadMicros(StatementAttempt attempt, long timestamp, long wallMicros) {
+        // The maximum prevents an overflow.
+        return Math.max(timestamp, wallMicros)
+                - wallMicros
+                - TimeUnit.MICROSECONDS.convert(attempt.getShard().getSettings().maxTimestampLead());
+    }
+
+    private static boolean isWithinMaxLag(StatementAttempt attempt, long timestamp, long arrivalMicros) {
+        return timestamp
+                >= arrivalMicros
+                        - TimeUnit.MICROSECONDS.convert(
+                                attempt.getShard().getSettings().maxTimestampLag());
+    }
+
     private static void checkLead(StatementAttempt attempt, long timestamp, String subject, String remedy) {
         RequestTime time = attempt.getTime();
         Duration maxLead = attempt.getShard().getSettings().maxTimestampLead();
-        // The maximum prevents an overflow.
-        long excessMicros =
-                Math.max(timestamp, time.wallMicros()) - time.wallMicros() - TimeUnit.MICROSECONDS.convert(maxLead);
+        long excessMicros = computeExcessLeadMicros(attempt, timestamp, time.wallMicros());
         if (excessMicros <= 0) {
             return;
         }
@@ -83,7 +112,7 @@ final class WriteClockPolicy {
         // The time that the request has waited in this node is not the client's lag.
         long arrivalNanos = attempt.getContext().getArrivalNanos();
         long arrivalMicros = time.toWallMicros(arrivalNanos);
-        if (timestamp >= arrivalMicros - TimeUnit.MICROSECONDS.convert(maxLag)) {
+        if (isWithinMaxLag(attempt, timestamp, arrivalMicros)) {
             return;
         }
         String skew = describeSkew("The request's timestamp", timestamp, "behind", arrivalMicros, "lag", maxLag);
@@ -99,11 +128,10 @@ final class WriteClockPolicy {
     }
 
     private static void refuseIfUncertain(RequestTime time, String skew) {
-        if (time.isUncertain()) {
+        if (time.isUncertain() || time.step().micros() != 0) {
             throw new CqlException(
                     ErrorCode.IS_BOOTSTRAPPING,
-                    skew
-                            + " No peer has confirmed this node's clock recently, so either clock may be wrong; check both");
+                    skew + " Since " + time.describeUncertainty() + ", either clock may be wrong; check both");
         }
     }
 

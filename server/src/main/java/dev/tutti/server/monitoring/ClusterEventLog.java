@@ -72,7 +72,8 @@ final class ClusterEventLog {
         if (isTrusted && !wasClockTrusted) {
             LOGGER.info("The clock agrees with the peers'");
         } else if (!isTrusted && wasClockTrusted) {
-            LOGGER.warn("The clock disagrees with the peers' or cannot be compared, so requests are refused");
+            LOGGER.warn(
+                    "The clock disagrees with the peers' or cannot be compared, so some or all requests are refused");
         }
         wasClockTrusted = isTrusted;
     }

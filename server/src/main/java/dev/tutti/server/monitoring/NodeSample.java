@@ -49,7 +49,7 @@ record NodeSample(
     NodeReport createReport() {
         return new NodeReport(
                 server.state(),
-                cluster.isClockTrusted() && cluster.isClusterClockSet(),
+                cluster.canCoordinate() && cluster.isClusterClockSet(),
                 isDiskFull(),
                 uptimeSeconds,
                 traffic,
@@ -115,8 +115,16 @@ record NodeSample(
                 .ifPresent(reason -> warnings.add("cannot connect to a peer that is running: " + reason));
         if (!cluster.isClockMeasured()) {
             warnings.add("has reached no peer since its start, so requests are refused; start the other nodes");
+        } else if (!cluster.canCoordinate()) {
+            warnings.add("the clock disagrees with the peers', so requests are refused; check NTP");
         } else if (!cluster.isClockTrusted()) {
-            warnings.add("the clock disagrees with the peers' or has just jumped, so requests are refused; check NTP");
+            warnings.add(
+                    "the clock has just jumped, so schema changes wait, and statements that need the exact time may be"
+                            + " refused; check NTP");
+        }
+        if (cluster.clockStepBackMicros() > 0) {
+            warnings.add("the clocks have jumped back, so earlier writes may outrank new ones until the time has caught"
+                    + " up; check NTP on the nodes and the clients");
         }
         if (cluster.clusterClockLagMicros() > MAX_SILENT_CLOCK_LAG_MICROS) {
             warnings.add("the clock has jumped ahead, or all nodes were stopped; purging is delayed by the difference"

@@ -83,7 +83,7 @@ public final class FaultSchedule {
                 losses.restoreBackup();
                 losses.backUpDisk();
             });
-            enableSome(faults::driftClocks, faults::pauseNodeWithClocks);
+            enableSome(faults::driftClocks, faults::pauseNodeWithClocks, faults::stepAllClocks);
             enableSome(faults::jumpClock, losses::restoreOldDisk, losses::flipBit, losses::damageLog);
             enableSome(losses::replaceAtSameAddress, losses::replaceAtNewAddress, losses::removeNode);
             enableSome(losses::excludeRunningNode);

@@ -206,6 +206,32 @@ final class TransientFaults {
         });
     }
 
+    /**
+     * Makes the wall clocks of all running processes wrong by the same second to day. They are corrected before the new time
+     * has stood long enough to count as right. A restart would make it count at once, so an exit corrects a clock too.
+     */
+    void stepAllClocks() {
+        if (hasWrongClock) {
+            return;
+        }
+        hasWrongClock = true;
+        double ratio = random.nextBoolean() ? 60 : 86_400;
+        long stepMicros =
+                (random.nextBoolean() ? 1 : -1) * (long) (MIN_CLOCK_JUMP_MICROS * Math.pow(ratio, random.nextDouble()));
+        var stepEnd = new CompletableFuture<Boolean>();
+        for (SimulatedNode node : cluster.listNodes(SimulatedNode::isRunning)) {
+            setClockOffset(node, stepMicros);
+            var correction = new CompletableFuture<Boolean>();
+            var _ = correction.thenRun(() -> setClockOffset(node, 0));
+            var _ = stepEnd.thenAccept(correction::complete);
+            node.getProcess().addExitListener(() -> correction.complete(true));
+        }
+        timer.runLater(() -> {
+            stepEnd.complete(true);
+            hasWrongClock = false;
+        });
+    }
+
     /** Makes both clocks of one node at a time run fast or slow until the run heals. */
     void driftClocks() {
         cluster.drawNode(_ -> !hasWrongClock).ifPresent(node -> {

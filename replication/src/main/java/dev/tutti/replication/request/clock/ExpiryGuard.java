@@ -1,5 +1,7 @@
 package dev.tutti.replication.request.clock;
 
+import dev.tutti.cluster.time.ClockStep;
+import dev.tutti.cluster.time.TimeService;
 import dev.tutti.core.data.AtomCursor;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.RowCursor;
@@ -17,11 +19,23 @@ import org.jspecify.annotations.Nullable;
  */
 public record ExpiryGuard(long minSeconds, long nowSeconds, long maxSeconds) {
     private static final RequestFailure REFUSAL = new RequestFailure.NotCoordinating(
-            "no peer has confirmed this node's clock recently, so it cannot tell whether a value's TTL has ended");
+            "no peer has confirmed this node's clock recently, or since it jumped, so it cannot tell whether a value's TTL has ended");
 
-    public static ExpiryGuard create(long nowSeconds, long uncertaintyMicros) {
-        long uncertaintySeconds = Math.ceilDiv(uncertaintyMicros, TimeUnit.SECONDS.toMicros(1));
-        return new ExpiryGuard(nowSeconds - uncertaintySeconds, nowSeconds, nowSeconds + uncertaintySeconds);
+    /** Returns null if the clock is certain. */
+    public static @Nullable ExpiryGuard create(long nowSeconds, TimeService time) {
+        long uncertaintyMicros = time.getUncertaintyMicros();
+        ClockStep step = time.getClockStep();
+        if (uncertaintyMicros == 0 && step.isTolerated()) {
+            return null;
+        }
+        return new ExpiryGuard(
+                nowSeconds - roundUpToSeconds(uncertaintyMicros + Math.max(0, -step.micros())),
+                nowSeconds,
+                nowSeconds + roundUpToSeconds(uncertaintyMicros + Math.max(0, step.micros())));
+    }
+
+    private static long roundUpToSeconds(long micros) {
+        return Math.ceilDiv(micros, TimeUnit.SECONDS.toMicros(1));
     }
 
     public RequestCallback<ReadResult> guardRead(RequestCallback<ReadResult> callback) {

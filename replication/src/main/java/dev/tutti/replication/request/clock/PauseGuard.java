@@ -103,17 +103,18 @@ public final class PauseGuard {
 
     /**
      * Returns the wall time minus the monotonic time. A request is judged by the value at its start, since a later
-     * correction of the clock does not reach the request's times.
+     * correction of the clock does not reach the request's times. During a shared step forward it is the new time, which
+     * the first peers to end their hold report.
      */
     public long readWallOriginMicros() {
         // In this order, a stall between the two readings cannot make the clock look behind.
         long monotonicMicros = getMonotonicMicros();
-        return shard.getWallMicros() - monotonicMicros;
+        return shard.cluster().getTimeService().readMaxSharedWallMicros() - monotonicMicros;
     }
 
     /** The same for a request that has read its time already. */
     public long toWallOriginMicros(RequestTime time) {
-        return time.toWallMicros(creationNanos);
+        return time.getMaxSharedWallMicros() - TimeUnit.NANOSECONDS.toMicros(time.monotonicNanos() - creationNanos);
     }
 
     /** Returns an origin that a peer also refutes if time is more than lagLimitMicros behind its own. */
@@ -159,7 +160,7 @@ public final class PauseGuard {
      * @param requiresPeer whether the request fails without a peer's time, and so waits even if none is likely to come
      */
     public void checkLocalAnswer(long wallOriginMicros, boolean requiresPeer, Waiter waiter) {
-        if (!shard.cluster().getTimeService().isClockTrusted()) {
+        if (!shard.cluster().getTimeService().canCoordinate()) {
             waiter.handleVerdict(Verdict.BEHIND);
         } else if (requiresPeer || (!isCutOff && selectLivePeer() != null)) {
             checkClockUnlessIsolated(wallOriginMicros, waiter);

@@ -119,8 +119,7 @@ public final class ShardRouter implements DataService {
 
     /** Returns null while peers confirm the clock. */
     private @Nullable ExpiryGuard createExpiryGuard(long nowSeconds) {
-        long uncertaintyMicros = home.shard.cluster().getTimeService().getUncertaintyMicros();
-        return uncertaintyMicros == 0 ? null : ExpiryGuard.create(nowSeconds, uncertaintyMicros);
+        return ExpiryGuard.create(nowSeconds, home.shard.cluster().getTimeService());
     }
 
     void read(

@@ -88,7 +88,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
     @Nullable
     protected RequestFailure startAttempt(TableMetadata table, Route route, int aliveMask, long nowNanos) {
         // A jump since the command's time was read would falsify wallOriginMicros.
-        if (!context.shard.cluster().getTimeService().isClockTrusted()) {
+        if (!context.shard.cluster().getTimeService().canCoordinate()) {
             return UNTRUSTED_CLOCK;
         }
         if (rangeScan != null && !context.routes.isOneGroup(table.keyspaceId(), rangeScan.ranges())) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.Layouts;
 import dev.tutti.simulator.cluster.SimulatedNode;
@@ -14,7 +15,6 @@ import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlClient;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
-import dev.tutti.simulator.workload.Client;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -71,16 +71,14 @@ class SharedClockFaultTest {
     @ValueSource(ints = {1, 3})
     void assignsNoTimestampFromAShortJump(int nodeCount) {
         var scenario = new Scenario(1, nodeCount, nodeCount);
+        CqlClient client = new FrontEnds(scenario.cluster).connect(scenario.getNode(0), 0, FrontEnds.ADMINISTRATOR);
+        execute(scenario, client, "CREATE TABLE music.pairs (key int PRIMARY KEY, value int)");
         setClockError(scenario.cluster.getNodes(), DAY);
 
         for (int second = 0; second < 15; second++) {
-            var cell = new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH);
-            Outcome outcome = scenario.simulation.await(new Client(scenario.cluster, scenario.getNode(0), 0)
-                    .write(
-                            scenario.createKey(0),
-                            ConsistencyLevel.QUORUM,
-                            timestamp -> List.of(Atom.ofCellTombstone(cell, timestamp))));
-            assertThat(outcome).isEqualTo(Outcome.REFUSED);
+            CqlResponse response = scenario.simulation.await(
+                    client.execute(ConsistencyLevel.QUORUM, "DELETE value FROM music.pairs WHERE key = 1"));
+            assertThat(response.error()).isEqualTo(ErrorCode.IS_BOOTSTRAPPING);
             scenario.simulation.runFor(Duration.ofSeconds(1));
         }
     }

@@ -6,6 +6,8 @@ import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.cluster.SimulatedNode;
+import dev.tutti.simulator.model.Atom;
+import dev.tutti.simulator.model.Cell;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.workload.Client;
 import dev.tutti.testkit.simulation.SimulatedClock;
@@ -34,7 +36,11 @@ class WrongClockTest {
 
     @Test
     void refusesRangeScanWhoseClockIsCorrectedWhileItWaits() {
-        scenario.writeToAll(key, scenario.createValue(0, 1));
+        // The value has expired by the wrong time alone.
+        long expirySeconds = TimeUnit.MICROSECONDS.toSeconds(scenario.getTimestamp()) + TimeUnit.MINUTES.toSeconds(30);
+        scenario.writeToAll(
+                key,
+                Atom.ofValue(new Cell(0, Cell.FIRST_COLUMN, Cell.NO_PATH), scenario.getTimestamp(), expirySeconds, 1));
         network.setDropFilter(message -> message.type() == MessageType.READ_REQUEST && heldReads.add(message));
         for (int index = 0; index < BLOCKING_RANGE_SCAN_COUNT; index++) {
             var _ = startRangeScan();
