@@ -19,6 +19,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -233,6 +234,11 @@ final class InMemoryDataService implements DataService {
         RowCursor row = new RowCursor().reset(entry);
         assertThat(row.next()).isTrue();
         return row;
+    }
+
+    @Override
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

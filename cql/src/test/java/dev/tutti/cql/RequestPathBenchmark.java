@@ -20,6 +20,7 @@ import dev.tutti.cql.types.Values;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -143,6 +144,11 @@ final class RequestPathBenchmark implements DataService, ClientChannel {
             @Nullable ReplicaBinding binding,
             RequestCallback<ReadResult> callback) {
         callback.onSuccess(result);
+    }
+
+    @Override
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -53,8 +53,12 @@ public final class ShardMetadata implements Supplier<ClusterMetadata> {
 
     /** Returns the fence of a request that this shard routes now to the given replicas. */
     public Fence createFence(ReplicaSet replicas) {
-        long schemaEpoch = current.getCheckpoint().schema().modificationEpoch();
-        return new Fence(current.getEpoch(), replicas.version(), Math.max(schemaEpoch, rolesEpoch));
+        return new Fence(current.getEpoch(), replicas.version(), getDefinitionEpoch());
+    }
+
+    /** Returns an epoch since which the schema and the roles are unchanged. */
+    public long getDefinitionEpoch() {
+        return Math.max(current.getCheckpoint().schema().modificationEpoch(), rolesEpoch);
     }
 
     public void addListener(Runnable listener) {

@@ -16,6 +16,8 @@ import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One epoch of membership, placement, schema and roles. Immutable. Lookups by id are array reads. */
@@ -28,6 +30,8 @@ public final class ClusterMetadata {
     private final @Nullable NodeInfo[] nodesById;
     private final @Nullable KeyspaceMetadata[] keyspacesById;
     private final @Nullable TableMetadata[] tablesById;
+    private final List<TableMetadata> storedTables;
+    private final Int2ObjectHashMap<TableMetadata> internalTablesById = new Int2ObjectHashMap<>();
     private final @Nullable Endpoint[][] endpointsByNodeId;
 
     public ClusterMetadata(MetadataCheckpoint snapshot) {
@@ -38,6 +42,12 @@ public final class ClusterMetadata {
                 getNodes(), NodeInfo::id, new NodeInfo[snapshot.topology().nextNodeId()]);
         keyspacesById = indexById(getKeyspaces(), KeyspaceMetadata::id, new KeyspaceMetadata[schema.nextKeyspaceId()]);
         tablesById = indexById(getTables(), TableMetadata::id, new TableMetadata[schema.nextTableId()]);
+        List<TableMetadata> internalTables = ClusterFeature.LIGHTWEIGHT_TRANSACTIONS.isEnabledAt(protocolVersion)
+                ? InternalTable.deriveTables(snapshot.identity(), schema)
+                : List.of();
+        internalTables.forEach(table -> internalTablesById.put(table.id(), table));
+        storedTables =
+                Stream.concat(getTables().stream(), internalTables.stream()).toList();
         endpointsByNodeId = new Endpoint[nodesById.length][];
         for (NodeInfo node : getNodes()) {
             endpointsByNodeId[node.id()] = new Endpoint[node.shardCount()];
@@ -160,6 +170,17 @@ public final class ClusterMetadata {
                 .toList();
     }
 
+    /** Returns the users' tables and the {@link InternalTable}s, ascending by id. */
+    public List<TableMetadata> getStoredTables() {
+        return storedTables;
+    }
+
+    public List<TableMetadata> getStoredTables(int keyspaceId) {
+        return storedTables.stream()
+                .filter(table -> table.keyspaceId() == keyspaceId)
+                .toList();
+    }
+
     /** Returns the names, as keyspace.table, of the tables in import mode. */
     public List<String> listTablesInImportMode() {
         return getKeyspaces().stream()
@@ -169,8 +190,9 @@ public final class ClusterMetadata {
                 .toList();
     }
 
+    /** Also finds an {@link InternalTable}. */
     public @Nullable TableMetadata getTable(int tableId) {
-        return getById(tablesById, tableId);
+        return tableId < tablesById.length ? getById(tablesById, tableId) : internalTablesById.get(tableId);
     }
 
     public @Nullable TableMetadata getTable(String keyspaceName, String name) {
@@ -185,7 +207,11 @@ public final class ClusterMetadata {
 
     /** Returns true for a dropped or truncated id, and false for a live one or one of a later epoch. */
     public boolean isTableDropped(int tableId) {
-        return tableId < tablesById.length && getTable(tableId) == null;
+        InternalTable kind = InternalTable.findKind(tableId);
+        int ownerId = InternalTable.getOwnerId(tableId);
+        return kind != null && kind.isOwnedByKeyspace()
+                ? ownerId < keyspacesById.length && getKeyspace(ownerId) == null
+                : ownerId < tablesById.length && getTable(ownerId) == null;
     }
 
     /** Returns a value that changes with every schema statement. */

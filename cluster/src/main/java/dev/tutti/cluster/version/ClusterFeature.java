@@ -13,7 +13,9 @@ public enum ClusterFeature {
     STATEMENT_ORDERING(5),
 
     /** The metadata has a {@link dev.tutti.cluster.metadata.MemberHistory}, and a removal can accept data loss. */
-    MEMBER_HISTORY(5);
+    MEMBER_HISTORY(5),
+    /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */
+    LIGHTWEIGHT_TRANSACTIONS(5);
 
     private final int minProtocolVersion;
 

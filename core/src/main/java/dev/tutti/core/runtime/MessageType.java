@@ -7,5 +7,9 @@ public enum MessageType {
     WRITE_REQUEST,
     WRITE_RESPONSE,
     READ_REQUEST,
-    READ_RESPONSE
+    READ_RESPONSE,
+    FORWARD_REQUEST,
+    FORWARD_RESPONSE,
+    /** Is answered with a {@link #WRITE_RESPONSE}. */
+    VOTE_REQUEST
 }

@@ -47,7 +47,8 @@ public final class Failures {
                         message,
                         details.writeInt(requiredCount).writeInt(aliveCount).toByteArray());
             case RequestFailure.Overloaded(String message) -> new CqlException(ErrorCode.OVERLOADED, message);
-            case RequestFailure.ExceedsReservation _ -> new CqlException(ErrorCode.OVERLOADED, failure.message());
+            case RequestFailure.ExceedsReservation _, RequestFailure.OutdatedPlan _ ->
+                new CqlException(ErrorCode.OVERLOADED, failure.message());
             case RequestFailure.NotCoordinating(String message) ->
                 new CqlException(ErrorCode.IS_BOOTSTRAPPING, message);
             case RequestFailure.Invalid(String message) -> CqlException.invalid(message);

@@ -1,6 +1,7 @@
 package dev.tutti.replication.handover;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.MemberHistory;
 import dev.tutti.cluster.metadata.TableMetadata;
@@ -89,6 +90,10 @@ final class UnrepairedScan implements AutoCloseable {
                 return new Batch(partitions, droppedKeys, oversizeKeys, true);
             }
             PartitionKey key = scanner.getPartitionKey();
+            // A proposal that is not committed has not been acknowledged either.
+            if (InternalTable.findKind(key.tableId()) == InternalTable.BALLOTS) {
+                continue;
+            }
             TableMetadata table = metadata.getTable(key.tableId());
             ByteWriter output = readRows(table == null ? droppedTableBound : findBound(table, key));
             if (output.length() == 0) {

@@ -16,6 +16,7 @@ import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +68,28 @@ public final class ReplicaServer {
         HealthProtocol.registerHandlers(shard);
         shard.transport().setHandler(MessageType.WRITE_REQUEST, this::handleWrite);
         shard.transport().setHandler(MessageType.READ_REQUEST, this::handleRead);
+    }
+
+    /** A request of a protocol that builds on {@link Replica}. */
+    public interface Operation {
+        PartitionKey key();
+
+        void run(Fence fence, ReplicaResponder responder);
+    }
+
+    /** Serves the requests of type, which have the usual header and are answered like writes. */
+    public void serveOperations(MessageType type, Function<ByteReader, Operation> decoder) {
+        shard.transport().setHandler(type, (sender, payload) -> {
+            var responder = new RemoteResponder(sender, MessageType.WRITE_RESPONSE, payload);
+            shard.convergence().recordContact(sender.address());
+            Fence fence = Fence.readFrom(payload);
+            Operation operation = decoder.apply(payload);
+            if (mustAwaitEpoch(fence, operation.key(), sender)) {
+                runAfterFetch(fence, responder, () -> operation.run(fence, responder));
+            } else {
+                operation.run(fence, responder);
+            }
+        });
     }
 
     private void handleWrite(Endpoint sender, ByteReader payload) {

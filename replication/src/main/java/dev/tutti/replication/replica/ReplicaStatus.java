@@ -27,7 +27,9 @@ public enum ReplicaStatus {
             + " or what its heap allows;"
             + " select fewer columns or delete data"),
     /** The result is larger than the command's reservedBytes. The detail is its size. */
-    EXCEEDS_RESERVATION("has a result for which no memory is reserved");
+    EXCEEDS_RESERVATION("has a result for which no memory is reserved"),
+    /** The detail is the highest ballot that the replica has promised. */
+    PREEMPTED("has promised a later conditional statement on the partition");
 
     private static final ReplicaStatus[] VALUES = values();
 

@@ -56,4 +56,10 @@ public interface DataService {
      */
     void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback);
+
+    /**
+     * Has one live replica of the statement's partition execute it, at most once, and succeeds with that replica's
+     * response. Unless a failure {@link RequestFailure#isOutcomeUnknown}, the statement has no effect.
+     */
+    void forward(ForwardedStatement statement, RequestCallback<byte[]> callback);
 }

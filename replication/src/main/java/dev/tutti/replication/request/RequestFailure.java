@@ -36,6 +36,9 @@ public sealed interface RequestFailure {
         }
     }
 
+    /** Nothing was written: the table or the roles have changed since a forwarded statement was planned. */
+    record OutdatedPlan(String message) implements RequestFailure {}
+
     /** Outcome unknown: too few replicas answered before the deadline. */
     record TimedOut(int requiredCount, int receivedCount, String message) implements RequestFailure {}
 

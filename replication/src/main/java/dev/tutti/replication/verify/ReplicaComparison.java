@@ -1,5 +1,6 @@
 package dev.tutti.replication.verify;
 
+import dev.tutti.cluster.metadata.InternalTable;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
@@ -108,9 +109,11 @@ final class ReplicaComparison {
                 digestsByReplica.stream().map(ReplicaComparison::indexHashes).toList()));
         afterKey = lastKey;
         isScanComplete = lastKey == null;
-        return digestsByReplica.getFirst().stream()
-                .mapToLong(PartitionDigest::rowCount)
-                .sum();
+        return InternalTable.findKind(table.id()) != null
+                ? 0
+                : digestsByReplica.getFirst().stream()
+                        .mapToLong(PartitionDigest::rowCount)
+                        .sum();
     }
 
     private static NavigableMap<PartitionKey, Long> indexHashes(List<PartitionDigest> digests) {

@@ -70,7 +70,7 @@ public final class ShardVerifier {
         }
         Cutoff cutoff = Cutoff.createNow(shard);
         var report = CompletableFuture.completedFuture(VerifyReport.EMPTY);
-        for (TableMetadata table : metadata.getTables()) {
+        for (TableMetadata table : metadata.getStoredTables()) {
             for (var group : groupOwnRanges(metadata, table.keyspaceId()).entrySet()) {
                 var comparison = new ReplicaComparison(shard, table, group.getValue(), group.getKey(), cutoff);
                 report = report.thenCompose(previous -> comparison.run().thenApply(previous::combine));

@@ -8,6 +8,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -93,5 +94,11 @@ final class PartitionSampler implements DataService {
     public void listPartitions(
             RangeScanCommand command, ConsistencyLevel consistency, RequestCallback<PartitionPage> callback) {
         delegate.listPartitions(command, consistency, callback);
+    }
+
+    @Override
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        recordAccess(statement.key());
+        delegate.forward(statement, callback);
     }
 }

@@ -7,6 +7,7 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -59,5 +60,10 @@ public record SmallReadService(DataService delegate, Executor readExecutor) impl
     @Override
     public void confirmClock(RequestTime time, long maxLagMicros, RequestCallback<Boolean> callback) {
         delegate.confirmClock(time, maxLagMicros, callback);
+    }
+
+    @Override
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        delegate.forward(statement, callback);
     }
 }

@@ -146,7 +146,8 @@ public final class Auditor {
 
     private CompletableFuture<Void> auditBatch(List<ReplicaLink> links) {
         var steps = new ArrayDeque<Supplier<CompletableFuture<?>>>();
-        for (TableMetadata definition : context.getMetadata().getTables(links.getFirst().replica.keyspace.keyspaceId)) {
+        for (TableMetadata definition :
+                context.getMetadata().getStoredTables(links.getFirst().replica.keyspace.keyspaceId)) {
             steps.add(() -> auditTable(links, definition));
         }
         return runInOrder(steps).thenRun(() -> auditedRangeCount += links.size());

@@ -76,8 +76,9 @@ public final class PullResponder {
     /** @throws TransferException unless every range may be pulled at the receiver's version and schema */
     private List<ReplicaLink> findLinks(Endpoint sender, PullRequest request) {
         TransferScope scope = request.scope();
+        // The epoch that completes an upgrade adds the internal tables, and leaves the schema's epoch as it is.
         if (coversKeyspace(scope)
-                && request.schemaEpoch() < context.getSchemaEpoch()
+                && request.schemaEpoch() <= context.getSchemaEpoch()
                 && !scope.tableIds().containsAll(context.getTableIds(request.keyspaceId()))) {
             throw new TransferException("schemaEpoch=" + request.schemaEpoch() + " lacks a table of the source");
         }

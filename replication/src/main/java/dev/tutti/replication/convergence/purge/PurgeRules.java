@@ -46,7 +46,7 @@ public final class PurgeRules {
 
     public void onMetadataChanged() {
         ClusterMetadata metadata = context.getMetadata();
-        for (TableMetadata previous : appliedMetadata.getTables()) {
+        for (TableMetadata previous : appliedMetadata.getStoredTables()) {
             TableMetadata current = metadata.getTable(previous.id());
             if (current == null) {
                 floorsByTableId.remove(previous.id());
@@ -68,7 +68,7 @@ public final class PurgeRules {
     }
 
     public List<TimestampFloor> getTimestampFloors() {
-        return appliedMetadata.getTables().stream()
+        return appliedMetadata.getStoredTables().stream()
                 .map(definition -> new TimestampFloor(definition.id(), getTimestampFloor(definition.id())))
                 .toList();
     }
@@ -81,7 +81,7 @@ public final class PurgeRules {
     /** Raises the floors to what may be purged at closed timestamp. */
     public void raiseTimestampFloors(long closedTimestamp) {
         lastClosedTimestamp = closedTimestamp;
-        for (TableMetadata definition : appliedMetadata.getTables()) {
+        for (TableMetadata definition : appliedMetadata.getStoredTables()) {
             raiseTimestampFloor(definition.id(), definition.gracePolicy().getPurgeHorizonMicros(closedTimestamp));
         }
     }

@@ -70,7 +70,7 @@ public record ConvergenceContext(
     }
 
     public List<Integer> getTableIds(int keyspaceId) {
-        return getMetadata().getTables(keyspaceId).stream()
+        return getMetadata().getStoredTables(keyspaceId).stream()
                 .map(TableMetadata::id)
                 .toList();
     }

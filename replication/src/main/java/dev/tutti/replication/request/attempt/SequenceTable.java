@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
  * Holds short-lived values under consecutive ids, in a ring that spans from the oldest to the newest. Unlike in a hash
  * table, neighbouring ids share cache lines however large a burst made the table. Not thread-safe.
  */
-final class SequenceTable<T> {
+public final class SequenceTable<T> {
     private static final int MIN_CAPACITY = 1024;
 
     /** The ring shrinks when it is this many times as long as needed. */
@@ -17,13 +17,13 @@ final class SequenceTable<T> {
     private long nextId;
     private int size;
 
-    SequenceTable(long firstId) {
+    public SequenceTable(long firstId) {
         oldestId = firstId;
         nextId = firstId;
     }
 
     /** Returns the value's id. */
-    long add(T value) {
+    public long add(T value) {
         if (nextId - oldestId == slots.length) {
             resize(2 * slots.length);
         } else if (slots.length > MIN_CAPACITY && nextId - oldestId < slots.length / SHRINK_FACTOR) {
@@ -35,12 +35,11 @@ final class SequenceTable<T> {
     }
 
     @SuppressWarnings("unchecked")
-    @Nullable
-    T get(long id) {
+    public @Nullable T get(long id) {
         return id >= oldestId && id < nextId ? (T) slots[getIndex(id)] : null;
     }
 
-    void remove(long id) {
+    public void remove(long id) {
         if (get(id) != null) {
             slots[getIndex(id)] = null;
             size--;
@@ -50,16 +49,16 @@ final class SequenceTable<T> {
         }
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
     /** Returns {@link #getNextId} if the table is empty. */
-    long getOldestId() {
+    public long getOldestId() {
         return oldestId;
     }
 
-    long getNextId() {
+    public long getNextId() {
         return nextId;
     }
 

@@ -6,6 +6,8 @@ import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.request.RequestSettings;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.forward.ForwardingServer;
+import dev.tutti.replication.request.forward.StatementForwarder;
 import dev.tutti.replication.request.read.ReadCoordinator;
 import dev.tutti.replication.request.routing.NodeSuspicions;
 import dev.tutti.replication.request.write.WriteCoordinator;
@@ -15,7 +17,11 @@ import dev.tutti.replication.request.write.WriteCoordinator;
  * shard's event loop.
  */
 public record Coordinator(
-        CoordinatorContext context, WriteCoordinator writes, ReadCoordinator reads, HintService hints) {
+        CoordinatorContext context,
+        WriteCoordinator writes,
+        ReadCoordinator reads,
+        StatementForwarder forwarder,
+        HintService hints) {
     public static Coordinator create(
             ShardContext shard,
             int shardCount,
@@ -25,11 +31,11 @@ public record Coordinator(
             RequestSettings settings,
             long maxClockOffsetMicros) {
         var context = new CoordinatorContext(shard, shardCount, replica, suspicions, settings, maxClockOffsetMicros);
+        var writes = new WriteCoordinator(context, hints, maxClockOffsetMicros);
+        var reads = new ReadCoordinator(context);
+        var server = new ForwardingServer(shard);
         return new Coordinator(
-                context,
-                new WriteCoordinator(context, hints, maxClockOffsetMicros),
-                new ReadCoordinator(context),
-                hints);
+                context, writes, reads, new StatementForwarder(context, server, maxClockOffsetMicros), hints);
     }
 
     public RequestStatistics getStatistics() {

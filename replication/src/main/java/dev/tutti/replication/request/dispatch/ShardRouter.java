@@ -14,6 +14,7 @@ import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.replication.request.ClockDependency;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.ForwardedStatement;
 import dev.tutti.replication.request.PartitionPage;
 import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
@@ -136,6 +137,18 @@ public final class ShardRouter implements DataService {
             link.outbound.execute(() -> link.coordinator
                     .reads()
                     .read(command, rangeScan, binding, consistency, new ReturningCallback<>(link.inbound, callback)));
+        }
+    }
+
+    @Override
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        int shard = getShard(statement.key());
+        Link link = links[shard];
+        if (shard == homeShard) {
+            link.coordinator.forwarder().forward(statement, callback);
+        } else {
+            link.outbound.execute(() ->
+                    link.coordinator.forwarder().forward(statement, new ReturningCallback<>(link.inbound, callback)));
         }
     }
 

@@ -1,0 +1,295 @@
+package dev.tutti.replication.request.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tutti.cluster.metadata.ClusterMetadata;
+import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.time.ClusterClock;
+import dev.tutti.cluster.version.ClusterFeature;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.data.Tokens;
+import dev.tutti.core.runtime.Endpoint;
+import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.replica.ReplicaStatus;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.ForwardedStatement;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.attempt.SequenceTable;
+import dev.tutti.replication.request.routing.Route;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each statement to a live replica of its partition. It turns to another only if the first has certainly not
+ * executed the statement. Silence is an unknown outcome, which is reported once the statement's deadline has passed on
+ * every correct clock. Confined to the shard's event loop.
+ */
+public final class StatementForwarder {
+    /** A replica is asked whether it still answers after this part of the timeout. */
+    static final int OVERDUE_DIVISOR = 8;
+
+    private final CoordinatorContext context;
+    private final ShardContext shard;
+    private final ForwardingServer localServer;
+    private final long overdueNanos;
+    private final long deadlineDelayMicros;
+    private final long maxWaitNanos;
+    private final SequenceTable<Request> requests;
+    private final Map<Endpoint, ForwardingSession> sessions = new HashMap<>();
+    private final ByteWriter message = new ByteWriter();
+    private boolean isSweepScheduled;
+
+    public StatementForwarder(CoordinatorContext context, ForwardingServer localServer, long maxClockOffsetMicros) {
+        this.context = context;
+        this.localServer = localServer;
+        shard = context.shard;
+        overdueNanos = context.timeoutNanos / OVERDUE_DIVISOR;
+        // The cluster clock of the replica may be ahead of this one, or behind it, by the allowed offset.
+        deadlineDelayMicros = TimeUnit.NANOSECONDS.toMicros(context.timeoutNanos) + maxClockOffsetMicros;
+        maxWaitNanos = context.timeoutNanos + TimeUnit.MICROSECONDS.toNanos(2 * maxClockOffsetMicros);
+        requests = new SequenceTable<>(shard.loop().getRandom().nextLong(Long.MAX_VALUE / 2));
+        shard.transport().setHandler(MessageType.FORWARD_RESPONSE, this::handleResponse);
+        shard.transport().addDisconnectListener(endpoint -> {
+            ForwardingSession session = sessions.get(endpoint);
+            if (session != null) {
+                session.close();
+            }
+        });
+    }
+
+    /** See {@link dev.tutti.replication.request.DataService#forward}. */
+    public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
+        long nowMicros = shard.cluster().getTimeService().getClusterClock().getMicros();
+        if (!shard.metadata().refresh().isEnabled(ClusterFeature.LIGHTWEIGHT_TRANSACTIONS)) {
+            callback.onFailure(
+                    new RequestFailure.Invalid(
+                            "Conditional statements, SERIAL reads and counters need every node to run this release; finish the upgrade"));
+        } else if (nowMicros == ClusterClock.UNKNOWN) {
+            callback.onFailure(RequestFailure.NotCoordinating.UNTRUSTED_CLOCK);
+        } else if (requests.size() >= context.settings.maxInFlightCount()) {
+            callback.onFailure(new RequestFailure.Overloaded(
+                    "the coordinator has reached its limit of " + requests.size() + " forwarded statements in flight"));
+        } else {
+            scheduleSweep();
+            new Request(statement, nowMicros + deadlineDelayMicros, callback).dispatch();
+        }
+    }
+
+    private void handleResponse(Endpoint sender, ByteReader payload) {
+        Request request = requests.get(payload.readLong());
+        if (request == null) {
+            return;
+        }
+        // The caller compares its plan with this node's metadata, which must be as recent as the replica's.
+        long definitionEpoch = payload.readVarLong();
+        if (definitionEpoch <= shard.metadata().refresh().getEpoch()) {
+            ForwardingProtocol.readOutcome(payload, request);
+            return;
+        }
+        long id = request.id;
+        var outcome = new ByteReader(payload.readBytes(payload.remaining()));
+        shard.loop()
+                .requireSuccess(shard.metadata()
+                        .fetchEpoch(definitionEpoch, sender.address())
+                        .thenAccept(isFetched -> {
+                            if (requests.get(id) != null
+                                    && (isFetched || request.statement.kind().isWrite())) {
+                                ForwardingProtocol.readOutcome(outcome, request);
+                            }
+                        }));
+    }
+
+    private void scheduleSweep() {
+        if (!isSweepScheduled) {
+            isSweepScheduled = true;
+            shard.loop().schedule(overdueNanos / 2, () -> shard.loop().runAfterBatch(this::sweepRequests));
+        }
+    }
+
+    private void sweepRequests() {
+        isSweepScheduled = false;
+        long nowNanos = shard.getMonotonicNanos();
+        for (long id = requests.getOldestId(), endId = requests.getNextId(); id < endId; id++) {
+            Request request = requests.get(id);
+            if (request != null) {
+                request.checkAge(nowNanos - request.startNanos);
+            }
+        }
+        if (requests.size() > 0) {
+            scheduleSweep();
+        }
+    }
+
+    private ForwardingSession getSession(Endpoint endpoint) {
+        ForwardingSession session = sessions.get(endpoint);
+        if (session == null) {
+            session = new ForwardingSession(shard, endpoint, overdueNanos);
+            sessions.put(endpoint, session);
+        }
+        return session;
+    }
+
+    /** Has a new id for each replica that it tries, so that a duplicate of one's refusal is not taken for the next's. */
+    private final class Request implements RequestCallback<byte[]> {
+        private final ForwardedStatement statement;
+        private final long deadlineMicros;
+        private final RequestCallback<byte[]> callback;
+        private final long startNanos = shard.getMonotonicNanos();
+        private long id;
+        private List<Endpoint> refusingReplicas = List.of();
+        private String lastRefusal = "";
+        private @Nullable Endpoint target;
+        /** The session over which the statement was sent, until its lateness has closed that. */
+        private @Nullable ForwardingSession session;
+
+        Request(ForwardedStatement statement, long deadlineMicros, RequestCallback<byte[]> callback) {
+            this.statement = statement;
+            this.deadlineMicros = deadlineMicros;
+            this.callback = callback;
+        }
+
+        void dispatch() {
+            id = requests.add(this);
+            target = null;
+            session = null;
+            ClusterMetadata metadata = shard.metadata().refresh();
+            TableMetadata table = metadata.getTable(statement.key().tableId());
+            if (table == null) {
+                onFailure(requireNonNull(ForwardingServer.checkPlan(shard, statement)));
+                return;
+            }
+            Route route = context.routes.getRoute(
+                    table.keyspaceId(), Tokens.getRange(statement.key().token(), metadata.getRangeCount()));
+            int aliveMask = context.peerHealth.findAliveMask(route);
+            int slot = selectReplica(route, aliveMask);
+            if (slot == Route.NO_SLOT) {
+                int requiredCount = route.getPolicy(ConsistencyLevel.QUORUM)
+                        .getLimitingGroup(0)
+                        .requiredCount();
+                onFailure(new RequestFailure.Unavailable(
+                        requiredCount, 0, "No live replica of the partition can execute the statement" + lastRefusal));
+                return;
+            }
+            target = route.peers[slot].endpoint;
+            if (slot == route.localSlot) {
+                localServer.execute(statement, deadlineMicros, this);
+            } else {
+                send(getSession(target));
+            }
+        }
+
+        /** The token chooses where the order of the replicas starts, which spreads the partitions over them. */
+        private int selectReplica(Route route, int aliveMask) {
+            int firstSlot =
+                    route.localSlot != Route.NO_SLOT && !statement.kind().needsCommonReplica()
+                            ? route.localSlot
+                            : Math.floorMod(statement.key().token(), route.peers.length);
+            int fallbackSlot = Route.NO_SLOT;
+            for (int index = 0; index < route.peers.length; index++) {
+                int slot = (firstSlot + index) % route.peers.length;
+                Endpoint endpoint = route.peers[slot].endpoint;
+                if ((aliveMask & (1 << slot)) == 0 || route.isIncoming(slot) || refusingReplicas.contains(endpoint)) {
+                    continue;
+                }
+                if (slot == route.localSlot || !getSession(endpoint).isUnresponsive()) {
+                    return slot;
+                }
+                var _ = getSession(endpoint).open();
+                fallbackSlot = fallbackSlot == Route.NO_SLOT ? slot : fallbackSlot;
+            }
+            return fallbackSlot;
+        }
+
+        private void send(ForwardingSession targetSession) {
+            if (!targetSession.isOpen()) {
+                awaitSession(targetSession);
+                return;
+            }
+            targetSession.writeHeader(message.clear().writeLong(id));
+            statement.writeTo(message.writeLong(deadlineMicros));
+            boolean isSent = shard.transport().send(targetSession.endpoint, MessageType.FORWARD_REQUEST, message);
+            message.clear();
+            if (isSent) {
+                session = targetSession;
+            } else {
+                tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription());
+            }
+        }
+
+        private void awaitSession(ForwardingSession targetSession) {
+            boolean wasUnresponsive = targetSession.isUnresponsive();
+            shard.loop().requireSuccess(targetSession.open().thenRun(() -> {
+                if (isFinished()) {
+                    return;
+                }
+                if (wasUnresponsive && targetSession.isUnresponsive()) {
+                    tryNextReplica(ReplicaStatus.UNREACHABLE.getDescription());
+                } else {
+                    requests.remove(id);
+                    dispatch();
+                }
+            }));
+        }
+
+        private void tryNextReplica(String refusal) {
+            Endpoint refusingReplica = requireNonNull(target);
+            lastRefusal = ": replica " + refusingReplica.address() + " refused it with: " + refusal;
+            refusingReplicas = Stream.concat(refusingReplicas.stream(), Stream.of(refusingReplica))
+                    .toList();
+            requests.remove(id);
+            dispatch();
+        }
+
+        void checkAge(long ageNanos) {
+            if (ageNanos >= overdueNanos && session != null) {
+                session.close();
+                var _ = session.open();
+                session = null;
+            }
+            if (ageNanos >= maxWaitNanos) {
+                onFailure(new RequestFailure.TimedOut(
+                        1,
+                        0,
+                        "replica " + requireNonNull(target).address()
+                                + ", which executes the statement, has not answered before the timeout"));
+            }
+        }
+
+        private boolean isFinished() {
+            return requests.get(id) == null;
+        }
+
+        @Override
+        public void onSuccess(byte[] result) {
+            if (!isFinished()) {
+                requests.remove(id);
+                callback.onSuccess(result);
+            }
+        }
+
+        @Override
+        public void onFailure(RequestFailure failure) {
+            if (isFinished()) {
+                return;
+            }
+            if (failure instanceof RequestFailure.NotCoordinating) {
+                tryNextReplica(failure.message());
+                return;
+            }
+            // The replica may have restarted without a disconnect that this shard has noticed.
+            if (session != null && failure.isOutcomeUnknown()) {
+                session.close();
+            }
+            requests.remove(id);
+            callback.onFailure(failure);
+        }
+    }
+}
