@@ -29,6 +29,7 @@ import dev.tutti.replication.convergence.round.RoundRunner;
 import dev.tutti.replication.convergence.round.RoundRunner.Pace;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
 import dev.tutti.replication.convergence.state.KeyspaceReplicas;
+import dev.tutti.replication.convergence.state.PairWatermarkStore;
 import dev.tutti.replication.convergence.state.PeerShard;
 import dev.tutti.replication.convergence.state.RangeReplica;
 import dev.tutti.replication.convergence.state.ReplicaLink;
@@ -62,6 +63,7 @@ public final class Convergence {
     private final ConvergenceContext context;
     private final StateStore store;
     private final ReplicaTable table;
+    private final PairWatermarkStore pairWatermarks;
     private final RollbackDetector rollbacks;
     private final ReplicaEligibility eligibility;
     private final NodeDisk disk;
@@ -132,6 +134,8 @@ public final class Convergence {
 
         table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace);
         store.restoreObservedPositions(table);
+        pairWatermarks = new PairWatermarkStore(context, table, store);
+        pairWatermarks.restoreLinks();
     }
 
     /** Starts rounds. The future completes once the disk has been checked against the reachable observers. */
@@ -383,7 +387,8 @@ public final class Convergence {
                 rollbacks.recordUptime(),
                 rollbacks.recordConfirmation(closedTimestampPublisher.getClosedTimestamp()),
                 rackObservers.saveEntries(),
-                store.saveReplicas(table));
+                store.saveReplicas(table),
+                pairWatermarks.saveLinksIfDue(closedTimestampPublisher.getLagHlcTime()));
     }
 
     private void finishTick() {

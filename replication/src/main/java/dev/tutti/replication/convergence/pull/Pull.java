@@ -20,7 +20,6 @@ import dev.tutti.replication.transfer.TransferReceiver.Tally;
 import dev.tutti.replication.transfer.TransferScope;
 import dev.tutti.replication.transfer.TransferSource;
 import dev.tutti.replication.transfer.TransferSource.OpenedSession;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +66,7 @@ public final class Pull {
     private final PullRequest request;
     private final PeerShard source;
     private final long incarnationChangeCount;
-    private final List<ReplicaLink> thirdPartyLinks = new ArrayList<>();
+    private final boolean advancesLinks;
     private long checkedChangeCount = -1;
     private boolean isImporting;
     private long observedSourcePosition = -1;
@@ -79,7 +79,7 @@ public final class Pull {
         source = links.getFirst().peer;
         incarnationChangeCount = source.getIncarnationChangeCount();
         boolean isAudit = scope.purpose() == Purpose.AUDIT;
-        boolean advancesLinks = !isAudit && scope.partition() == null;
+        advancesLinks = !isAudit && scope.partition() == null;
         request = new PullRequest(
                 links.getFirst().replica.keyspace.keyspaceId,
                 context.getSchemaEpoch(),
@@ -146,10 +146,22 @@ public final class Pull {
 
     private void checkLinks() {
         if (checkedChangeCount != factory.table().getChangeCount()
-                && !links.stream().allMatch(ReplicaLink::isCurrent)) {
+                && !IntStream.range(0, links.size()).allMatch(this::mayContinue)) {
             throw new TransferException("a range moved or began a rebuild during the transfer");
         }
         checkedChangeCount = factory.table().getChangeCount();
+    }
+
+    /** A read's repair must reach its target before a bootstrap of the next version reads that. */
+    private boolean mayContinue(int index) {
+        ReplicaLink link = links.get(index);
+        return link.isCurrent()
+                && (advancesLinks || link.replica.getReplicaSet().version() == getVersion(index));
+    }
+
+    /** Returns the version of the replica set at which the range with that index was requested. */
+    long getVersion(int index) {
+        return request.versions()[index];
     }
 
     private boolean hasIncarnationChanged() {
@@ -181,29 +193,19 @@ public final class Pull {
     private void beginImport() {
         isImporting = true;
         source.imports.recordStart();
-        for (ReplicaLink link : links) {
-            link.replica.imports.recordStart();
-            for (ReplicaLink other : link.replica.getLinks()) {
-                if (!other.equals(link)) {
-                    other.recordThirdPartyImportStart();
-                    thirdPartyLinks.add(other);
-                }
-            }
-        }
+        links.forEach(link -> link.recordImportStart(context.getRandom()));
     }
 
     private void release(long[] pins) {
         if (isImporting) {
             source.imports.recordEnd(hasIncarnationChanged());
         }
-        for (ReplicaLink link : thirdPartyLinks) {
-            link.recordThirdPartyImportEnd(context.getRandom().nextLong());
-        }
+
         for (int index = 0; index < pins.length; index++) {
             ReplicaLink link = links.get(index);
             link.replica.unpinWatermark(pins[index]);
             if (isImporting) {
-                link.replica.imports.recordEnd(!link.isCurrent());
+                link.recordImportEnd();
             }
         }
     }

@@ -92,6 +92,10 @@ public final class PullResponder {
                 throw new TransferException(
                         "range=" + scope.ranges()[index] + " cannot be pulled at version=" + request.versions()[index]);
             }
+            // Without the token, the receiver would scan everything above its completeHlcTime.
+            if (coversKeyspace(scope) && link.isTokenUnchecked()) {
+                throw new TransferException(sender + " has yet to record this start");
+            }
             if (scope.purpose() == Purpose.READ_REPAIR && !shard.eligibility().canRead(link.replica)) {
                 throw new TransferException("range=" + scope.ranges()[index] + " may have lost what a read saw in it");
             }
@@ -111,11 +115,13 @@ public final class PullResponder {
         private final List<ReplicaLink> links;
         private final TransferScope scope;
         private final PullResponse state;
+        private final boolean sendsWholePartitions;
         private long validChangeCount = -1;
 
         Offer(Endpoint sender, PullRequest request) {
             this.request = request;
             links = findLinks(sender, request);
+            sendsWholePartitions = requiresWholePartitions();
             scope = request.scope()
                     .withMinHlcTimes(IntStream.range(0, links.size())
                             .mapToLong(this::chooseMinHlcTime)
@@ -160,6 +166,9 @@ public final class PullResponder {
                         return false;
                     }
                 }
+                if (!sendsWholePartitions && requiresWholePartitions()) {
+                    return false;
+                }
                 validChangeCount = table.getChangeCount();
             }
             return true;
@@ -171,7 +180,7 @@ public final class PullResponder {
          */
         private boolean requiresWholePartitions() {
             int nodeId = context.cluster().getLocalNodeId();
-            return scope.purpose() != Purpose.AUDIT
+            return request.scope().purpose() != Purpose.AUDIT
                     && links.stream()
                             .map(link -> link.replica.getReplicaSet())
                             .anyMatch(replicas -> !replicas.isCurrent(nodeId) || !replicas.isTarget(nodeId));
@@ -179,7 +188,7 @@ public final class PullResponder {
 
         private CompletableFuture<PullResponse> openSession() {
             return transferSource
-                    .open(scope, request.minShippedBytes(), requiresWholePartitions(), this::isValid)
+                    .open(scope, request.minShippedBytes(), sendsWholePartitions, this::isValid)
                     .thenApply(session -> respond(session, null));
         }
 

@@ -277,7 +277,7 @@ public final class PullScheduler {
                         table.getChangedReplicas().add(link.replica);
                     }
                     if (failure == null) {
-                        recordPull(links, generation, response, localTotals);
+                        recordPull(pull, links, generation, response, localTotals);
                         LOGGER.debug(
                                 "{} pull of {} ranges from range {} of {} up to stamp {}: received {} of {} rows, and {} bytes of files",
                                 kind,
@@ -337,18 +337,21 @@ public final class PullScheduler {
     }
 
     private void recordPull(
-            List<ReplicaLink> links, long generation, PullResponse response, @Nullable Long[] localTotals) {
+            Pull pull, List<ReplicaLink> links, long generation, PullResponse response, @Nullable Long[] localTotals) {
         links.getFirst().peer.recordRestartToken(response.restartToken());
+        // A stored token is safe only if an old disk of the source lacks the stored observed log position.
+        boolean isObserved = links.getFirst().peer.advanceObservedPosition(response.position());
         pulledRangeCount += links.size();
         for (int index = 0; index < links.size(); index++) {
             ReplicaLink link = links.get(index);
             link.recordSync(response.hlcTime(), response.flags()[index], generation);
-            link.setPulledImportToken(response.importTokens()[index]);
+            link.recordPulledVersion(pull.getVersion(index));
+            link.setPulledImportToken(isObserved ? response.importTokens()[index] : ReplicaLink.NO_TOKEN);
             Long localTotal = localTotals[index];
             if (localTotal == null) {
                 link.requirePull();
                 delayPulls(link.peer);
-            } else {
+            } else if (pull.getVersion(index) == link.replica.getReplicaSet().version()) {
                 link.setTotalOffset(response.totals()[index] - localTotal);
             }
             link.replica.finishPull(response.completeHlcTimes()[index]);

@@ -22,7 +22,7 @@ public final class ReadinessRules {
      */
     static boolean isConfirmedByAllPeers(RangeReplica replica, long requiredHlcTime) {
         for (ReplicaLink link : replica.getLinks()) {
-            if (link.getSyncedHlcTime() < requiredHlcTime && !link.peer.isDeclaredDead()) {
+            if (link.getVerifiedHlcTime() < requiredHlcTime && !link.peer.isDeclaredDead()) {
                 return false;
             }
         }
@@ -32,7 +32,7 @@ public final class ReadinessRules {
     static boolean isAttesterPulled(RangeReplica replica, long diskId, long requiredHlcTime) {
         for (ReplicaLink link : replica.getLinks()) {
             if (link.peer.diskId == diskId) {
-                return link.getSyncedHlcTime() >= requiredHlcTime && link.wasSyncedAs(SourceFlags.WHOLE);
+                return link.getVerifiedHlcTime() >= requiredHlcTime && link.wasSyncedAs(SourceFlags.WHOLE);
             }
         }
         return false;
@@ -131,7 +131,7 @@ public final class ReadinessRules {
         if (link.replica.getStep() != Step.ROUNDS) {
             return mayHaveRows;
         }
-        return link.getSyncedHlcTime() < requiredHlcTime && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
+        return link.getVerifiedHlcTime() < requiredHlcTime && (mayHaveRows || link.isReportedAs(SourceFlags.PULLABLE));
     }
 
     private static boolean isCovered(RangeReplica replica, int nodeId, long requiredHlcTime) {
@@ -141,7 +141,7 @@ public final class ReadinessRules {
     private static boolean wasPulledAs(RangeReplica replica, int nodeId, long requiredHlcTime, int flags) {
         return replica.getLinks().stream()
                 .anyMatch(link -> link.peer.nodeId == nodeId
-                        && link.getSyncedHlcTime() >= requiredHlcTime
+                        && link.getVerifiedHlcTime() >= requiredHlcTime
                         && link.wasSyncedAs(flags));
     }
 }

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class KeyspaceReplicas {
     private final BitSet readyRanges = new BitSet();
     private final long[] durableWatermarksByRange;
 
+    private long lastImportToken = ReplicaLink.NO_TOKEN;
     private List<RangeReplica> replicas = List.of();
     private ReplicaColumns columns = new ReplicaColumns(0);
 
@@ -82,6 +84,12 @@ public final class KeyspaceReplicas {
 
     public @Nullable RangeReplica getReplica(int range) {
         return range >= 0 && range < replicasByRange.length ? replicasByRange[range] : null;
+    }
+
+    /** Returns a token that no link has had. Tokens count up from a random number, so a column of them is stored compactly. */
+    long createImportToken(RandomGenerator random) {
+        lastImportToken = lastImportToken == ReplicaLink.NO_TOKEN ? random.nextLong() : lastImportToken + 1;
+        return lastImportToken;
     }
 
     public RunningImports getImports(int range) {

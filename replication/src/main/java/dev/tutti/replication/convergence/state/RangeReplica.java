@@ -18,9 +18,9 @@ import static dev.tutti.replication.convergence.state.ReplicaColumns.WATERMARK;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.convergence.state.ReplicaState.Phase;
 import dev.tutti.replication.convergence.state.ReplicaState.Step;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -359,11 +359,27 @@ public final class RangeReplica {
 
     /** Forgets all pairwise progress, so that the next round in either direction scans from completeHlcTime. */
     void resetLinks(List<PeerShard> peers, RandomGenerator random) {
-        links.forEach(ReplicaLink::retire);
-        var newLinks = new ArrayList<ReplicaLink>(peers.size());
-        peers.forEach(peer -> newLinks.add(new ReplicaLink(this, peer, random.nextLong())));
-        links = List.copyOf(newLinks);
-        imports.markAllStale();
+        replaceLinks(peers, _ -> false, random);
+    }
+
+    /** Keeps the links that satisfy isKept and whose peers are among peers, and creates the others. */
+    void replaceLinks(List<PeerShard> peers, Predicate<ReplicaLink> isKept, RandomGenerator random) {
+        var newLinks = new ReplicaLink[peers.size()];
+        for (ReplicaLink link : links) {
+            int index = peers.indexOf(link.peer);
+            if (index >= 0 && isKept.test(link)) {
+                link.recordVersionChange();
+                newLinks[index] = link;
+            } else {
+                link.retire();
+            }
+        }
+        for (int index = 0; index < newLinks.length; index++) {
+            if (newLinks[index] == null) {
+                newLinks[index] = new ReplicaLink(this, peers.get(index), keyspace.createImportToken(random));
+            }
+        }
+        links = List.of(newLinks);
         total.replaceSalt(random);
     }
 
@@ -543,13 +559,16 @@ public final class RangeReplica {
      */
     void markEmptySinceCreation() {
         total.clearSalt();
-        links.forEach(link -> link.setTotalOffset(0));
+        for (ReplicaLink link : links) {
+            link.setTotalOffset(0);
+            link.recordPulledVersion(replicaSet.version());
+        }
     }
 
     /** Makes every peer scan this copy again, from its own completeHlcTime. */
     private void invalidatePeerProgress(RandomGenerator random) {
         total.replaceSalt(random);
-        links.forEach(link -> link.replaceImportToken(random.nextLong()));
+        links.forEach(link -> link.replaceImportToken(keyspace.createImportToken(random)));
     }
 
     @Override

@@ -1,17 +1,24 @@
 package dev.tutti.replication.convergence.state;
 
 import dev.tutti.replication.convergence.Convergence;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica knows about one other replica of one range. It is not persisted, and is replaced when the replica set
- * changes or the range is rebuilt. Confined to the shard's event loop.
+ * What a replica knows about one other replica of one range. It lasts while both are members with the same
+ * disks and endpoints, and until this one begins a rebuild. {@link PairWatermarkStore} persists a part of it. Confined to the shard's event loop.
  */
 public final class ReplicaLink {
     /** The import token that matches none. */
     public static final long NO_TOKEN = 0;
 
+    private static final long NO_VERSION = -1;
+
     public final RangeReplica replica;
     public final PeerShard peer;
+
+    /** The version of the replica set at which the last completed pull of this process was opened. */
+    private long pulledVersion = NO_VERSION;
 
     private long syncedHlcTime = Convergence.NO_WATERMARK;
 
@@ -28,7 +35,14 @@ public final class ReplicaLink {
 
     private long pulledImportToken = NO_TOKEN;
     private long importToken;
-    private int runningThirdPartyImportCount;
+
+    /** Whether importToken is that of an earlier start. */
+    private boolean isTokenRestored;
+
+    /** Revokes the stored copy of this link; null if there is none. */
+    private @Nullable Runnable storedCopyRevoker;
+
+    private int runningImportCount;
 
     /** The peer's {@link PeerShard#getOutageCount} when it last reported a recent completeHlcTime. */
     private int caughtUpOutageCount = -1;
@@ -50,6 +64,34 @@ public final class ReplicaLink {
 
     void retire() {
         isCurrent = false;
+        replica.imports.markStale(runningImportCount);
+        revokeStoredCopy();
+    }
+
+    /**
+     * Keeps the pair watermark and the tokens, which bound the next scan. They prove nothing else until that pull, since
+     * the peer may have imported the writes of a former member.
+     */
+    void recordVersionChange() {
+        requirePull();
+        recordReport(0, Convergence.NO_WATERMARK, Convergence.NO_WATERMARK);
+    }
+
+    /** Records the version of the replica set at which a completed pull was opened. */
+    public void recordPulledVersion(long version) {
+        pulledVersion = version;
+    }
+
+    /**
+     * Returns the pair watermark if this process has pulled the peer at the present version, or else NO_WATERMARK. Every
+     * proof uses this bound.
+     */
+    public long getVerifiedHlcTime() {
+        return isVerified() ? syncedHlcTime : Convergence.NO_WATERMARK;
+    }
+
+    private boolean isVerified() {
+        return pulledVersion == replica.getReplicaSet().version();
     }
 
     /**
@@ -59,9 +101,9 @@ public final class ReplicaLink {
         return syncedHlcTime;
     }
 
-    /** Returns whether the peer had the {@link SourceFlags} bit when the pair watermark was reached. */
+    /** Returns whether the peer had the {@link SourceFlags} bit when {@link #getVerifiedHlcTime} was reached. */
     public boolean wasSyncedAs(int flag) {
-        return SourceFlags.has(syncedFlags, flag);
+        return isVerified() && SourceFlags.has(syncedFlags, flag);
     }
 
     /**
@@ -119,20 +161,65 @@ public final class ReplicaLink {
 
     /** Changes whenever this replica imports from a third one, which can add atoms below the peer's pair watermark. */
     public long getImportToken() {
-        return runningThirdPartyImportCount > 0 ? NO_TOKEN : importToken;
+        return isTokenUnchecked() ? NO_TOKEN : getStorableImportToken();
+    }
+
+    long getStorableImportToken() {
+        return replica.imports.getCount() > runningImportCount ? NO_TOKEN : importToken;
+    }
+
+    /**
+     * Returns whether the token was restored from a disk that the peer has yet to check. An old disk admits writes below
+     * the peer's pair watermark, and the peer's observed log position reveals every such disk.
+     */
+    public boolean isTokenUnchecked() {
+        return isTokenRestored && !peer.hasRecordedStart();
     }
 
     void replaceImportToken(long newToken) {
         importToken = newToken;
+        isTokenRestored = false;
+        revokeStoredCopy();
     }
 
-    public void recordThirdPartyImportStart() {
-        runningThirdPartyImportCount++;
+    /** Applies what an earlier start has stored. A storedToken of NO_TOKEN leaves this start's token. */
+    void restore(long storedHlcTime, long storedPulledToken, long storedToken) {
+        syncedHlcTime = storedHlcTime;
+        pulledImportToken = storedPulledToken;
+        isTokenRestored = storedToken != NO_TOKEN;
+        importToken = isTokenRestored ? storedToken : importToken;
     }
 
-    public void recordThirdPartyImportEnd(long newToken) {
-        runningThirdPartyImportCount--;
-        importToken = newToken;
+    /** @param revoker runs before the link or its token is replaced */
+    void recordStoredCopy(@Nullable Runnable revoker) {
+        storedCopyRevoker = revoker;
+    }
+
+    private void revokeStoredCopy() {
+        if (storedCopyRevoker != null) {
+            storedCopyRevoker.run();
+            storedCopyRevoker = null;
+        }
+    }
+
+    /** Call this before the first row from the peer is handed to storage. It changes the other links' tokens. */
+    public void recordImportStart(RandomGenerator random) {
+        runningImportCount++;
+        replica.imports.recordStart();
+        replaceOtherTokens(random);
+    }
+
+    public void recordImportEnd() {
+        runningImportCount--;
+        replica.imports.recordEnd(!isCurrent);
+    }
+
+    private void replaceOtherTokens(RandomGenerator random) {
+        for (ReplicaLink other : replica.getLinks()) {
+            if (!other.equals(this)) {
+                other.replaceImportToken(replica.keyspace.createImportToken(random));
+            }
+        }
     }
 
     /** Records the peer's state of the range, as of the latest round. */

@@ -176,10 +176,16 @@ public final class ReplicaTable {
         return keyspace == null ? null : keyspace.getReplica(range);
     }
 
+    /** Returns the replica that {@link RangeReplica#getId} names. */
+    @Nullable
+    RangeReplica getReplica(long replicaId) {
+        return getReplica((int) (replicaId >> Integer.SIZE), (int) replicaId);
+    }
+
     /** Returns the link to a peer for a range named by {@link RangeReplica#getId}. */
     @Nullable
     public ReplicaLink getLink(long replicaId, Endpoint endpoint) {
-        RangeReplica replica = getReplica((int) (replicaId >> Integer.SIZE), (int) replicaId);
+        RangeReplica replica = getReplica(replicaId);
         for (ReplicaLink link : replica == null ? List.<ReplicaLink>of() : replica.getLinks()) {
             if (link.peer.endpoint.equals(endpoint)) {
                 return link;
@@ -337,12 +343,17 @@ public final class ReplicaTable {
 
     /** Returns whether the version has changed. */
     private boolean applyReplicaSet(RangeReplica replica, ReplicaSet replicaSet) {
-        boolean isNewVersion = replica.getReplicaSet().version() != replicaSet.version();
+        ReplicaSet previous = replica.getReplicaSet();
+        boolean isNewVersion = previous.version() != replicaSet.version();
         replica.setReplicaSet(replicaSet);
         checkBootstrap(replica);
         changedReplicas.add(replica);
         if (isNewVersion) {
-            resetLinks(replica);
+            replica.replaceLinks(
+                    listPeers(replica),
+                    link -> previous.getAdmissionEpoch(link.peer.nodeId)
+                            == replicaSet.getAdmissionEpoch(link.peer.nodeId),
+                    context.getRandom());
         }
         return isNewVersion;
     }
@@ -366,6 +377,12 @@ public final class ReplicaTable {
     }
 
     private void resetLinks(RangeReplica replica) {
+        replica.resetLinks(listPeers(replica), context.getRandom());
+        changedReplicas.add(replica);
+    }
+
+    /** Returns the other members, and requests a round with each. */
+    private List<PeerShard> listPeers(RangeReplica replica) {
         var rangePeers = new ArrayList<PeerShard>();
         for (int memberId : replica.getReplicaSet().members()) {
             if (memberId != nodeId) {
@@ -375,8 +392,7 @@ public final class ReplicaTable {
                 rangePeers.add(peer);
             }
         }
-        replica.resetLinks(rangePeers, context.getRandom());
-        changedReplicas.add(replica);
+        return rangePeers;
     }
 
     private PeerShard getOrAddPeer(int memberId, int range) {

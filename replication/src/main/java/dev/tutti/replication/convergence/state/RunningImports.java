@@ -13,13 +13,22 @@ public final class RunningImports {
         count++;
     }
 
-    /** @param isStale whether {@link #markAllStale} was called since the import started */
+    /** @param isStale whether the import has been marked stale */
     public void recordEnd(boolean isStale) {
         count--;
         staleCount -= isStale ? 1 : 0;
     }
 
-    /** Records that the links or the incarnation from which the running imports began have been replaced. */
+    /** Records that the link from which importCount of the running imports began has been replaced. */
+    void markStale(int importCount) {
+        staleCount += importCount;
+    }
+
+    int getCount() {
+        return count;
+    }
+
+    /** Records that the incarnation from which the running imports began has been replaced. */
     void markAllStale() {
         staleCount = count;
     }

@@ -61,6 +61,10 @@ public final class StateStore {
         return storage.putState(key.getStorageKey(), Cbor.encode(value));
     }
 
+    CompletableFuture<Void> deleteRecord(Key<?> key) {
+        return storage.putState(key.getStorageKey(), null);
+    }
+
     public void restoreObservedPositions(ReplicaTable table) {
         loadRecord(OBSERVED_POSITIONS).map(ObservedLogPositions::rows).ifPresent(rows -> {
             long[][] columns = ColumnCodec.decode(rows, OBSERVED_POSITION_COLUMN_COUNT);

@@ -161,6 +161,7 @@ class RangeReplicaTest {
         owner.setReplicas(List.of(new RangeReplica.Admission(range, REPLICA_SET, 1, state, 0)));
         RangeReplica replica = owner.getReplica(range);
         replica.resetLinks(List.of(createPeer(2), createPeer(3)), random);
+        replica.getLinks().forEach(link -> link.recordPulledVersion(REPLICA_SET.version()));
         return replica;
     }
 
