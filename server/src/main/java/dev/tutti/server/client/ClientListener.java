@@ -9,8 +9,6 @@ import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.server.runtime.Sockets;
 import dev.tutti.server.security.Tls;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
@@ -19,24 +17,16 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 
-/** The CQL port. The control loop accepts, and hands each connection to the shard with the fewest. Thread-safe. */
+/** The CQL port. The accepting loop hands each connection to the shard with the fewest. Thread-safe. */
 public final class ClientListener {
     /** @param channels the open connections, those still moving to loop included */
     private record Shard(int index, NettyEventLoop loop, Set<Channel> channels, ClientSocket.Buffers buffers) {}
-
-    /** Handles a reset that arrives while the channel moves to its shard, which Netty would log as a warning. */
-    private static final class ResetHandler extends ChannelInboundHandlerAdapter {
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            Sockets.close(context.channel());
-        }
-    }
 
     /** A draining node must refuse connections by the time it closes idle ones, or their driver would use it again. */
     public static final long DRAIN_ACCEPT_PERIOD_NANOS = ConnectionDrain.IDLE_PERIOD_NANOS;
 
     private final ClientSettings settings;
-    private final Tls tls;
+
     private final CqlService cql;
     private final List<Shard> shards;
     private final ConnectionLimiter limiter;
@@ -47,7 +37,7 @@ public final class ClientListener {
             InetSocketAddress address, ClientSettings settings, Tls tls, NodeThreads threads, CqlService cql)
             throws IOException {
         this.settings = settings;
-        this.tls = tls;
+
         this.cql = cql;
         List<NettyEventLoop> loops = threads.getShardLoops();
         shards = IntStream.range(0, loops.size())
@@ -56,15 +46,13 @@ public final class ClientListener {
                 .toList();
         limiter = new ConnectionLimiter(
                 "CQL", DescriptorShare.CLIENTS, settings.maxConnections(), settings.maxConnectionsPerAddress());
-        NettyEventLoop controlLoop = threads.getControlLoop();
-        serverChannel = Sockets.listen(controlLoop, address, channel -> {
+        NettyEventLoop acceptLoop = threads.getAcceptLoop();
+        var handshakes = new HandshakeQueue(acceptLoop, tls, settings.loginTimeoutNanos(), this::assignChannel);
+        serverChannel = Sockets.listen(acceptLoop, address, channel -> {
             if (limiter.tryAdmit(channel)) {
                 limiter.setEvictable(channel, true);
-                channel.config().setAutoRead(false);
-                channel.pipeline().addLast(new ResetHandler());
                 Sockets.limitClientReads(channel);
-                // The channel can move only after its registration here has completed.
-                controlLoop.execute(() -> assignChannel(channel));
+                handshakes.addChannel(channel);
             }
         });
     }
@@ -101,8 +89,6 @@ public final class ClientListener {
         shard.channels().add(channel);
         var _ = channel.closeFuture().addListener(_ -> shard.channels().remove(channel));
         Sockets.moveChannel(channel, shard.loop(), () -> {
-            channel.pipeline().remove(ResetHandler.class);
-            tls.addClientListenerHandler(channel);
             channel.pipeline()
                     .addLast(new ClientSocket(
                             shard.loop(),
@@ -116,6 +102,7 @@ public final class ClientListener {
                                 }
                             },
                             socket -> cql.openConnection(shard.index(), socket)));
+            channel.pipeline().remove(HandshakeQueue.EarlyInput.class);
         });
     }
 }

@@ -28,6 +28,7 @@ public final class NodeThreads implements AutoCloseable {
     private final StallLog stalls = new StallLog();
     private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
+    private final NettyEventLoop acceptLoop;
     private final NettyEventLoop logLoop;
     private final ShardThreads shardThreads;
     private final List<LoopThread> loopThreads = new ArrayList<>();
@@ -61,6 +62,15 @@ public final class NodeThreads implements AutoCloseable {
             });
         };
         controlLoop = createLoop.apply("control", createThread.apply("control", LoopThread.Policy.NONE));
+        // No request waits for this thread, so its overruns are not reported.
+        var acceptThread = new LoopThread(
+                namePrefix + "-accept",
+                LoopThread.Policy.NONE,
+                new LoopThread.Recorders(new LoopOverruns(), new StallLog(), false),
+                failureListener);
+        loopThreads.add(acceptThread);
+        acceptLoop = createLoop.apply("accept", acceptThread);
+        acceptLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
         shardThreads = new ShardThreads(
                 shardCount,
                 (index, policy) -> createThread.apply("shard-" + index, policy),
@@ -80,6 +90,11 @@ public final class NodeThreads implements AutoCloseable {
 
     public NettyEventLoop getControlLoop() {
         return controlLoop;
+    }
+
+    /** Returns the loop that accepts clients and runs their TLS handshakes. */
+    public NettyEventLoop getAcceptLoop() {
+        return acceptLoop;
     }
 
     public LoopOverruns getOverruns() {
@@ -141,9 +156,11 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         try {
-            // The control loop hands accepted connections to the others, which must still run then.
-            loopThreads.getFirst().stop();
-            loopThreads.getFirst().awaitStop();
+            // The control and accepting loops hand connections to the others, which must still run then.
+            for (LoopThread thread : loopThreads.subList(0, 2)) {
+                thread.stop();
+                thread.awaitStop();
+            }
             loopThreads.forEach(LoopThread::stop);
             for (LoopThread thread : loopThreads) {
                 thread.awaitStop();

@@ -9,20 +9,21 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs password hashes on one thread, first those of the addresses with the fewest pending and mismatched ones, and within
+ * Runs password hashes, first those of the addresses with the fewest pending and mismatched ones, and within
  * an address those of such role names. A full queue refuses the task that would run last, so guesses displace no login
- * from another address or as another role. Thread-safe.
+ * from another address or as another role.
+ *
+ * <p>Hashes run in parallel while passwords match, as after a restart. A mismatch leaves one thread, and each match adds
+ * another. Thread-safe.
  */
 final class HashQueue {
-    static final int MAX_QUEUED_HASHES = 32;
+    static final int MAX_QUEUED_HASHES = 128;
 
     private static final int MAX_ADDRESS_COUNT = 1 << 16;
     private static final Duration ADDRESS_EXPIRY = Duration.ofMinutes(10);
@@ -39,12 +40,7 @@ final class HashQueue {
         }
     }
 
-    private final Executor thread = new ThreadPoolExecutor(
-            0,
-            1,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
+    private final Executor threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("tutti-password").factory());
 
     /** By address and by role key, the tasks that are pending or have found a mismatch. */
@@ -59,7 +55,15 @@ final class HashQueue {
             .thenComparing(task -> !task.isRetry())
             .thenComparingLong(Task::sequence);
 
+    private final int maxThreadCount;
+    private int allowedThreadCount;
+    private int runningThreadCount;
     private long nextSequence;
+
+    HashQueue(int maxThreadCount) {
+        this.maxThreadCount = maxThreadCount;
+        allowedThreadCount = maxThreadCount;
+    }
 
     /**
      * @param address empty for a client that has logged in
@@ -84,10 +88,9 @@ final class HashQueue {
                 tasks.remove(refused);
                 addRank(refused, -1);
             }
+            startTasks();
         }
-        if (refused == null) {
-            thread.execute(() -> runTask(removeFirstTask()));
-        } else {
+        if (refused != null) {
             // Caffeine logs every failure of a load but a timeout or a cancellation.
             refused.result()
                     .completeExceptionally(
@@ -116,15 +119,18 @@ final class HashQueue {
         return address + "/" + roleName.hashCode();
     }
 
-    private synchronized Task<?> removeFirstTask() {
-        Task<?> task = Collections.min(tasks, taskOrder);
-        tasks.remove(task);
-        return task;
+    private synchronized void startTasks() {
+        for (; runningThreadCount < allowedThreadCount && !tasks.isEmpty(); runningThreadCount++) {
+            Task<?> task = Collections.min(tasks, taskOrder);
+            tasks.remove(task);
+            threads.execute(() -> runTask(task));
+        }
     }
 
     private <T> void runTask(Task<T> task) {
+        T value = null;
         try {
-            T value = task.computation().get();
+            value = task.computation().get();
             if (value != null) {
                 addRank(task, -1);
             }
@@ -132,6 +138,13 @@ final class HashQueue {
         } catch (RuntimeException e) {
             task.result().completeExceptionally(e);
         }
+        finishTask(value != null);
+    }
+
+    private synchronized void finishTask(boolean isMatch) {
+        runningThreadCount--;
+        allowedThreadCount = isMatch ? Math.min(maxThreadCount, allowedThreadCount + 1) : 1;
+        startTasks();
     }
 
     private long getRank(String key) {

@@ -45,10 +45,11 @@ public final class PasswordAuthenticator implements Authenticator {
             "pbkdf2-sha256$" + PasswordHash.CHOSEN_PASSWORD_ITERATIONS + "$" + "A".repeat(22) + "$" + "A".repeat(43);
 
     private final @Nullable NodeCredentials credentials;
-    private final HashQueue roleHashes = new HashQueue();
+    private final HashQueue roleHashes =
+            new HashQueue(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
     /** The administrator's hash is fast, so guesses at roles must not delay it. */
-    private final HashQueue administratorHashes = new HashQueue();
+    private final HashQueue administratorHashes = new HashQueue(1);
 
     /** Keyed by a MAC under a key of this process. A null value is a mismatch, which the cache does not keep. */
     private final AsyncCache<String, Boolean> checks =

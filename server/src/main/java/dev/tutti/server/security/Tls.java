@@ -111,11 +111,18 @@ public final class Tls {
         return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(certificate.getEncoded()));
     }
 
-    /** For the CQL and admin ports. */
-    public void addClientListenerHandler(Channel channel) {
+    /** Returns the first handler of a channel of the CQL or admin port, or null without client TLS. */
+    public @Nullable SslHandler createClientListenerHandler(Channel channel) {
         Contexts current = contexts;
-        if (current != null && settings.clientTls()) {
-            channel.pipeline().addFirst(current.clientListener().newHandler(channel.alloc(), HANDSHAKE_EXECUTOR));
+        return current != null && settings.clientTls()
+                ? current.clientListener().newHandler(channel.alloc(), HANDSHAKE_EXECUTOR)
+                : null;
+    }
+
+    public void addClientListenerHandler(Channel channel) {
+        SslHandler handler = createClientListenerHandler(channel);
+        if (handler != null) {
+            channel.pipeline().addFirst(handler);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tutti.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +20,7 @@ class HashQueueTest {
 
     @Test
     void runsSharedCheckAtRankOfItsBestClient() {
-        var queue = new HashQueue();
+        var queue = new HashQueue(1);
         var start = new CompletableFuture<Boolean>();
         var gate = new CompletableFuture<Boolean>();
         var guessCount = new AtomicInteger();
@@ -38,9 +39,35 @@ class HashQueueTest {
         assertThat(login.join()).as("guesses before the login").isZero();
     }
 
+    @Test
+    void hashesInParallelUntilAMismatchAndAgainAfterAMatch() {
+        assertRunsTwoHashesAtOnce(new HashQueue(2));
+        var queue = new HashQueue(2);
+        var mismatchGate = new CompletableFuture<Boolean>();
+        var secondMismatchGate = new CompletableFuture<Boolean>();
+        var mismatch = queue.submitHashing("10.0.0.1", "app", () -> mismatchGate.join() ? null : false);
+        var _ = queue.submitHashing("10.0.0.1", "app", () -> secondMismatchGate.join() ? null : false);
+        CompletableFuture<Boolean> queued = queue.submitHashing("10.0.0.1", "app", secondMismatchGate::isDone);
+
+        mismatchGate.complete(true);
+        mismatch.join();
+        assertThat(queued).failsWithin(Duration.ofMillis(200));
+        secondMismatchGate.complete(true);
+
+        assertThat(queued.join()).as("waited for the only thread").isTrue();
+        assertRunsTwoHashesAtOnce(queue);
+    }
+
+    private static void assertRunsTwoHashesAtOnce(HashQueue queue) {
+        var secondStart = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> first = queue.submitHashing("10.0.0.2", "first", secondStart::join);
+        var _ = queue.submitHashing("10.0.0.2", "second", () -> secondStart.complete(true));
+        assertThat(first).succeedsWithin(Duration.ofMinutes(1));
+    }
+
     /** The guesses name the role reports and come from 10.0.0.1. */
     static void assertLoginPrecedesGuesses(String address, String roleName) {
-        var queue = new HashQueue();
+        var queue = new HashQueue(1);
         var start = new CompletableFuture<Boolean>();
         var gate = new CompletableFuture<Boolean>();
         var guessCount = new AtomicInteger();
@@ -51,7 +78,7 @@ class HashQueueTest {
                             guessCount.incrementAndGet();
                             return null;
                         }))
-                .limit(100)
+                .limit(HashQueue.MAX_QUEUED_HASHES + 68)
                 .toList();
 
         CompletableFuture<Integer> login = queue.submitHashing(address, roleName, guessCount::get);
@@ -61,6 +88,6 @@ class HashQueueTest {
         assertThat(login.join()).as("guesses before the login").isZero();
         assertThat(guesses)
                 .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .hasSize(100 - HashQueue.MAX_QUEUED_HASHES + 1);
+                .hasSize(68 + 1);
     }
 }
