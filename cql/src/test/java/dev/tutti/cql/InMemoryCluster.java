@@ -131,7 +131,7 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
 
     @Override
     public CoordinatorTimestamps createCoordinatorTimestamps() {
-        return new CoordinatorTimestamps();
+        return new CoordinatorTimestamps(this::getMetadata);
     }
 
     @Override

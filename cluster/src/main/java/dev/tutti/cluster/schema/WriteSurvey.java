@@ -89,7 +89,7 @@ final class WriteSurvey {
     }
 
     CoordinatorTimestamps createCoordinatorTimestamps() {
-        var timestamps = new CoordinatorTimestamps();
+        var timestamps = new CoordinatorTimestamps(context::getMetadata);
         replicaTimestamps.add(timestamps);
         return timestamps;
     }
@@ -119,6 +119,9 @@ final class WriteSurvey {
             for (int index : listInvalidatedIndexes(intent, table)) {
                 for (WriteGate gate : gates) {
                     maxMicros = Math.max(maxMicros, gate.getMaxTimestamp(table.id(), index));
+                }
+                for (CoordinatorTimestamps timestamps : replicaTimestamps) {
+                    maxMicros = Math.max(maxMicros, timestamps.getNonMemberMaxMicros(table.id()));
                 }
             }
         }

@@ -104,8 +104,10 @@ public final class ReplicaServer {
         }
         Mutation.Times times = mutation.computeTimes();
         // The HLC time stands for the request's timestamp where USING TIMESTAMP has backdated the atoms.
-        coordinatorTimestamps.recordWrite(sender.address(), Math.max(times.minTimestamp(), times.maxHlcTime()));
-        if (mustAwaitEpoch(fence, mutation.key(), sender)) {
+        long requestMicros = Math.max(times.minTimestamp(), times.maxHlcTime());
+        if (!coordinatorTimestamps.admitWrite(sender.address(), mutation.key().tableId(), requestMicros)) {
+            responder.respond(ReplicaStatus.OVERLOADED, 0);
+        } else if (mustAwaitEpoch(fence, mutation.key(), sender)) {
             runAfterFetch(fence, responder, () -> replica.write(fence, mutation, times, responder));
         } else {
             replica.write(fence, mutation, times, responder);

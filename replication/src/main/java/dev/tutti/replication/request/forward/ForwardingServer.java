@@ -87,12 +87,13 @@ public final class ForwardingServer {
         }
         long deadlineMicros = payload.readLong();
         ForwardedStatement statement = ForwardedStatement.readFrom(payload);
-        if (statement.kind().isWrite()) {
-            coordinatorTimestamps.recordWrite(
-                    sender.address(),
-                    shard.cluster().getTimeService().getClusterClock().getMicros());
-        }
-        if (statement.plannedEpoch() > shard.metadata().refresh().getEpoch()) {
+        if (statement.kind().isWrite()
+                && !coordinatorTimestamps.admitWrite(
+                        sender.address(),
+                        statement.key().tableId(),
+                        shard.cluster().getTimeService().getClusterClock().getMicros())) {
+            responder.onFailure(UNREADY);
+        } else if (statement.plannedEpoch() > shard.metadata().refresh().getEpoch()) {
             shard.loop()
                     .requireSuccess(shard.metadata()
                             .fetchEpoch(statement.plannedEpoch(), sender.address())

@@ -3,10 +3,12 @@ package dev.tutti.simulator.scenario.schema;
 import static dev.tutti.replication.request.ConsistencyLevel.QUORUM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tutti.cluster.change.RingChange;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.cluster.version.ProtocolVersions;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.simulator.Layouts;
+import dev.tutti.simulator.cluster.SimulatedNode;
 import dev.tutti.simulator.scenario.Scenario;
 import dev.tutti.simulator.statement.CqlResponse;
 import dev.tutti.simulator.statement.FrontEnds;
@@ -220,6 +222,40 @@ class StatementOrderTest {
                             .message())
                     .as("%s", pair)
                     .isEmpty();
+        }
+    }
+
+    /** The insert precedes the TRUNCATE's arrival, or meets one of its steps. */
+    @ParameterizedTest
+    @ValueSource(ints = {-50_000, 0, 1_000, 2_000, 4_000, 6_000, 8_000, 12_000, 16_000, 24_000})
+    void keepsLaterWriteOfDecommissionedCoordinator(int insertDelayMicros) {
+        startCluster(new Scenario(1, 4, 3), Duration.ZERO);
+        SimulatedNode departing = scenario.getNode(3);
+        scenario.cluster.apply(new RingChange.Decommission(departing.getNodeId()));
+        scenario.simulation.runUntil(() -> departing.findMember() == null);
+        requireSuccess("CREATE TABLE music.newer (key int PRIMARY KEY, value int)");
+        long creationEpoch = scenario.getNode(0).getMetadata().getEpoch();
+        scenario.simulation.runUntil(() -> departing.getMetadata().getEpoch() >= creationEpoch);
+        long timestamp = scenario.getTimestamp();
+        long baseNanos = TimeUnit.MILLISECONDS.toNanos(60);
+        var insert = new CompletableFuture<CqlResponse>();
+        scenario.simulation.schedule(baseNanos + TimeUnit.MICROSECONDS.toNanos(insertDelayMicros), () -> {
+            var _ = submit(3, "INSERT INTO music.newer (key, value) VALUES (1, 1)", scenario.getTimestamp())
+                    .thenAccept(insert::complete);
+        });
+        scenario.simulation.runFor(Duration.ofNanos(baseNanos));
+
+        execute("TRUNCATE music.newer", timestamp);
+        scenario.simulation.runFor(Duration.ofSeconds(1));
+
+        boolean isAcknowledged = insert.isDone() && insert.join().message().isEmpty();
+        assertThat(isAcknowledged || insertDelayMicros >= 0)
+                .as("undisturbed insert: %s", insert.getNow(null))
+                .isTrue();
+        if (isAcknowledged) {
+            assertThat(execute("SELECT value FROM music.newer", scenario.getTimestamp())
+                            .values())
+                    .containsExactly(1);
         }
     }
 
