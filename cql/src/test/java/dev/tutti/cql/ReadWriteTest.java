@@ -203,7 +203,6 @@ class ReadWriteTest {
             INSERT INTO t (k, a, b) VALUES (1, 1, '') IF NOT EXISTS | lightweight transactions
             UPDATE t SET v = 1 WHERE k = 1 AND a = 1 AND b = '' IF v = 2 | lightweight transactions
             CREATE TABLE c (k int PRIMARY KEY, n counter) | counter
-            CREATE TABLE c (k int PRIMARY KEY, n list<int>) | non-frozen lists
             CREATE INDEX ON t (v) | secondary indexes
             CREATE MATERIALIZED VIEW w AS SELECT * FROM t | materialized views
             CREATE OR REPLACE FUNCTION f() RETURNS int LANGUAGE java AS 'return 1;' | user-defined functions

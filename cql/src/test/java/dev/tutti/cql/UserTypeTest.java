@@ -11,6 +11,8 @@ import com.datastax.oss.protocol.internal.response.event.SchemaChangeEvent;
 import com.datastax.oss.protocol.internal.response.result.Prepared;
 import com.datastax.oss.protocol.internal.response.result.Rows;
 import com.datastax.oss.protocol.internal.response.result.Void;
+import dev.tutti.cluster.metadata.TypeGraph;
+import dev.tutti.cql.types.NativeType;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -80,11 +82,11 @@ class UserTypeTest {
             CREATE TYPE u (a int, a text) | duplicate field a
             CREATE TYPE u (a frozen<missing>) | Unknown type ks.missing
             CREATE TYPE u (a frozen<other.point>) | cannot use type point of keyspace other
-            CREATE TYPE u (a point) | non-frozen user-defined types
+            CREATE TYPE u (a point) | non-frozen user-defined type: use frozen<point>
             CREATE TYPE int (a int) | built-in type
             CREATE TYPE system.u (a int) | not user-modifiable
-            CREATE TABLE u (k int PRIMARY KEY, v point) | non-frozen user-defined types: use frozen<point>
-            ALTER TABLE t ADD w set<point> | non-frozen user-defined types
+            CREATE TABLE u (k int PRIMARY KEY, v shape) | the column needs the type frozen<shape>
+            ALTER TABLE t ADD w set<point> | not allowed inside collections
             ALTER TYPE point ADD x int | duplicate field x
             ALTER TYPE point ADD z frozen<shape> | cannot contain itself
             ALTER TYPE point ADD z frozen<list<duration>> | cannot add a duration
@@ -96,7 +98,7 @@ class UserTypeTest {
             DROP TYPE shape | used by the tables [t]
             INSERT INTO t (k, c) VALUES (1, {z: 1}) | Unknown field z
             INSERT INTO t (k, c) VALUES (1, {1, 2}) | expected {field: value, ...}
-            UPDATE t SET v.x = 1 WHERE k = 1 AND c = {x: 1} | a frozen value is written whole
+            UPDATE t SET v.x = 1 WHERE k = 1 AND c = {x: 1} | Only a field of a non-frozen user-defined type
             SELECT k.x FROM t | Cannot select field x of k
             """)
     void refusesWithTheCause(String statement, String expectedMessage) {
@@ -116,6 +118,31 @@ class UserTypeTest {
                 .containsExactly(
                         "'point' ['y','x'] ['int','int']",
                         "'shape' ['name','corners','origin'] ['text','list<frozen<point>>','frozen<point>']");
+    }
+
+    @Test
+    void changesFieldsOfNonFrozenColumnSeparately() {
+        client.run(
+                "CREATE TYPE place (city text, zip int)",
+                "CREATE TABLE homes (k int PRIMARY KEY, p place)",
+                "INSERT INTO homes (k, p) VALUES (1, {city: 'a', zip: 1}) USING TIMESTAMP 10",
+                "ALTER TYPE place ADD floor int",
+                "UPDATE homes USING TIMESTAMP 20 SET p.floor = 3, p.city = null WHERE k = 1");
+
+        assertThat(client.select("SELECT p, p.zip, writetime(p.floor), writetime(p.city) FROM homes"))
+                .containsExactly("{city:NULL,zip:1,floor:3} 1 20 null");
+        client.run("UPDATE homes SET p = {city: 'b'} WHERE k = 1");
+        assertThat(client.select("SELECT p FROM homes")).containsExactly("{city:'b',zip:NULL,floor:NULL}");
+        client.run("DELETE p.city FROM homes WHERE k = 1");
+        assertThat(client.select("SELECT p FROM homes")).containsExactly("null");
+        assertThat(client.getError("DROP TYPE place")).contains("used by the tables [homes]");
+    }
+
+    @Test
+    void takesNoNativeTypeForAUserDefinedOne() {
+        for (NativeType type : NativeType.values()) {
+            assertThat(TypeGraph.findReferences(type.toString())).isEmpty();
+        }
     }
 
     @Test

@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ColumnKind;
 import dev.tutti.cluster.metadata.ColumnMetadata;
+import dev.tutti.cluster.metadata.ColumnTypeNames;
 import dev.tutti.cluster.metadata.GracePolicy;
 import dev.tutti.cluster.metadata.KeyspaceMetadata;
 import dev.tutti.cluster.metadata.RangeTable;
@@ -197,8 +198,21 @@ record SchemaEditor(MetadataBuilder builder) {
 
     private void checkTypes(int keyspaceId, List<ColumnDefinition> definitions) {
         var types = new TypeEditor(builder, keyspaceId);
-        definitions.forEach(
-                column -> types.checkReferences(column.type(), column.kind().isPrimaryKey()));
+        for (ColumnDefinition column : definitions) {
+            types.checkReferences(column.type(), column.kind().isPrimaryKey());
+            if (ColumnTypeNames.isNonFrozenList(column.type())
+                    || ColumnTypeNames.findNonFrozenUserType(column.type()).isPresent()) {
+                requireFeature(ClusterFeature.NON_FROZEN_COLUMNS, column);
+            }
+        }
+    }
+
+    private void requireFeature(ClusterFeature feature, ColumnDefinition column) {
+        require(
+                builder.isEnabled(feature),
+                INVALID,
+                "column " + column.name() + " cannot have type " + column.type()
+                        + " until every node has been upgraded");
     }
 
     private static void appendColumn(List<ColumnMetadata> columns, int droppedCount, ColumnDefinition definition) {

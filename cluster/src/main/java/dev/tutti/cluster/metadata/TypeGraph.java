@@ -12,10 +12,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The references among one keyspace's user-defined types, which must be acyclic. It reads CQL types in the form of
- * {@code system_schema}, where a reference is always {@code frozen<name>}. Not thread-safe.
+ * {@code system_schema}, where a reference is {@code frozen<name>} unless it is the whole type of a column. Not thread-safe.
  */
 public final class TypeGraph {
     private static final Pattern REFERENCE = Pattern.compile("frozen<\"?(\\w+)\"?>");
@@ -38,7 +39,10 @@ public final class TypeGraph {
 
     /** Returns the names of the user-defined types that cqlType mentions. */
     public static List<String> findReferences(String cqlType) {
-        return REFERENCE.matcher(cqlType).results().map(match -> match.group(1)).toList();
+        return Stream.concat(
+                        ColumnTypeNames.findNonFrozenUserType(cqlType).stream(),
+                        REFERENCE.matcher(cqlType).results().map(match -> match.group(1)))
+                .toList();
     }
 
     /** Returns the user-defined types within cqlTypes, at any depth, in order of name. */

@@ -14,6 +14,8 @@ public enum ClusterFeature {
 
     /** The metadata has a {@link dev.tutti.cluster.metadata.MemberHistory}, and a removal can accept data loss. */
     MEMBER_HISTORY(5),
+    /** A column can be a list or a user-defined type that is not frozen. */
+    NON_FROZEN_COLUMNS(5),
     /** Replicas have {@link dev.tutti.cluster.metadata.InternalTable}s, take forwarded statements, and vote on conditional ones. */
     LIGHTWEIGHT_TRANSACTIONS(5);
 

@@ -337,6 +337,11 @@ public final class AtomCursor {
         return pathLength;
     }
 
+    /** Requires {@link #hasPath}. */
+    public byte[] copyPath() {
+        return Arrays.copyOfRange(array, pathOffset, pathOffset + pathLength);
+    }
+
     public int valueOffset() {
         return valueOffset;
     }

@@ -13,8 +13,10 @@ import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.UserType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -232,14 +234,52 @@ public final class RowView {
 
     /** Appends the column's value as [bytes]. */
     public void writeValue(Column column, ByteWriter output) {
-        if (column.type() instanceof CollectionType collection && collection.isMultiCell()) {
-            writeCollection(column, collection, output);
-        } else {
+        if (!column.type().isMultiCell()) {
             writeCell(column.id(), output);
+            return;
+        }
+        int fieldOffset = Wire.beginBytes(output);
+        boolean hasCell = column.type() instanceof UserType type
+                ? writeFields(column, type, output, this::writeCellValue)
+                : writeCollection(column, (CollectionType) column.type(), output);
+        Wire.endBytes(output, fieldOffset);
+        if (!hasCell) {
+            output.truncate(fieldOffset);
+            output.writeInt(Wire.NULL_LENGTH);
         }
     }
 
-    /** Appends as [bytes] the value of a column that is not a non-frozen collection. */
+    private void writeCellValue(AtomCursor cell, ByteWriter output) {
+        output.writeInt(cell.valueLength()).writeBytes(rows, cell.valueOffset(), cell.valueLength());
+    }
+
+    /**
+     * Appends [bytes] for each field of a non-frozen column: what cellWriter appends for its cell, or null. Returns
+     * whether any field has a cell. Fields that a newer schema added are not shown.
+     */
+    public boolean writeFields(
+            Column column, UserType type, ByteWriter output, BiConsumer<AtomCursor, ByteWriter> cellWriter) {
+        openCells(column);
+        boolean hasAnyCell = false;
+        boolean hasCell = nextCell(column);
+        for (int index = 0; index < type.getFieldCount(); index++) {
+            if (hasCell && getFieldIndex() == index) {
+                cellWriter.accept(atom, output);
+                hasAnyCell = true;
+                hasCell = nextCell(column);
+            } else {
+                output.writeInt(Wire.NULL_LENGTH);
+            }
+        }
+        return hasAnyCell;
+    }
+
+    /** Returns the index of the field whose cell {@link #nextCell} has reached. */
+    public int getFieldIndex() {
+        return Bytes.getShort(rows, atom.pathOffset());
+    }
+
+    /** Appends as [bytes] the value of a column that is one cell. */
     public void writeCell(int columnId, ByteWriter output) {
         int slot = columnId * SLOT_LENGTH;
         long location = slots[slot + LOCATION];
@@ -263,7 +303,7 @@ public final class RowView {
         output.truncate(start + length);
     }
 
-    /** Returns a reader of the value of a column that is not a non-frozen collection; a null value is empty. */
+    /** Returns a reader of the value of a column that is one cell; a null value is empty. */
     public ByteReader openValue(int columnId) {
         int slot = columnId * SLOT_LENGTH;
         long location = slots[slot + LOCATION];
@@ -280,13 +320,17 @@ public final class RowView {
         };
     }
 
-    private void writeCollection(Column column, CollectionType type, ByteWriter output) {
-        int fieldOffset = Wire.beginBytes(output);
+    /** Returns whether the collection has an entry. */
+    private boolean writeCollection(Column column, CollectionType type, ByteWriter output) {
         int countOffset = output.reserve(Integer.BYTES);
         int entryCount = 0;
         CqlType keyType = type.getKeyType();
         boolean isLossy = keyType.hasLossyOrder();
         for (openCells(column); nextCell(column); entryCount++) {
+            if (type.kind() == CollectionType.Kind.LIST) {
+                writeCellValue(atom, output);
+                continue;
+            }
             boolean isKeyInCell = isLossy || (type.kind() == CollectionType.Kind.SET && atom.valueLength() > 0);
             int keyFieldLength = isKeyInCell ? Integer.BYTES + Bytes.getInt(rows, atom.valueOffset()) : 0;
             if (isKeyInCell) {
@@ -302,11 +346,7 @@ public final class RowView {
             }
         }
         Bytes.putInt(output.array(), countOffset, entryCount);
-        Wire.endBytes(output, fieldOffset);
-        if (entryCount == 0) {
-            output.truncate(fieldOffset);
-            output.writeInt(Wire.NULL_LENGTH);
-        }
+        return entryCount > 0;
     }
 
     /** Returns the work of finding a non-key column's cells, in units of one copied byte. */

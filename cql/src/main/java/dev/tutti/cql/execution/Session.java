@@ -4,12 +4,14 @@ import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.Credentials;
 import dev.tutti.cluster.metadata.Role;
 import dev.tutti.cluster.metadata.Role.Permission;
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.ResponseWriter;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.system.RingView;
+import dev.tutti.cql.types.Values;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class Session {
     private int inFlightCount;
     private boolean hasAccessedData;
     private boolean readsColumnsOfEachPage;
+    private long clientHash;
 
     /** The role that logged in; null if the client has every right without one. */
     private @Nullable String roleName;
@@ -61,6 +64,16 @@ public final class Session {
 
     public CqlShard getShard() {
         return shard;
+    }
+
+    /** @param clientId the STARTUP option that some drivers send on all connections of one instance; otherwise empty */
+    public void setClientId(String clientId) {
+        clientHash = Bytes.computeHash(Values.ofText(clientId));
+    }
+
+    /** Returns a hash of {@link #setClientId}. */
+    public long getClientHash() {
+        return clientHash;
     }
 
     public ResponseWriter getResponses() {

@@ -362,18 +362,25 @@ public final class StatementAttempt {
         return fence == null ? Verdict.VALID : fence.evaluate(shard.getCluster().getMetadata(), getSession());
     }
 
+    /** Runs a later step of the statement, whose exception is the answer. */
+    public void runUnlessEnded(Runnable step) {
+        try {
+            if (!isEnded) {
+                step.run();
+            }
+        } catch (RuntimeException | StackOverflowError exception) {
+            fail(exception);
+        }
+    }
+
     /** Continues on the shard's loop once future, which may complete on any thread, has; its failure is the answer. */
     public <T> void continueAfter(CompletableFuture<T> future, Consumer<T> continuation) {
         var _ = future.whenCompleteAsync(
                 (result, failure) -> {
-                    try {
-                        if (failure != null) {
-                            fail(failure);
-                        } else if (!isEnded) {
-                            continuation.accept(result);
-                        }
-                    } catch (RuntimeException | StackOverflowError exception) {
-                        fail(exception);
+                    if (failure == null) {
+                        runUnlessEnded(() -> continuation.accept(result));
+                    } else {
+                        fail(failure);
                     }
                 },
                 shard.getLoop());

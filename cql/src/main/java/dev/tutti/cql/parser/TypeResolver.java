@@ -47,10 +47,7 @@ public final class TypeResolver {
                 return nativeType;
             }
             UserType type = userTypes.require(syntax.keyspace == null ? null : Syntax.getName(syntax.keyspace), name);
-            if (!isFrozen) {
-                throw CqlException.unsupported("non-frozen user-defined types: use " + type);
-            }
-            return type;
+            return isFrozen ? type : type.createNonFrozen();
         }
         if (syntax.keyspace != null) {
             throw CqlException.syntax("A user-defined type takes no parameters: " + syntax.getText());
@@ -90,7 +87,8 @@ public final class TypeResolver {
 
     private static CqlType check(CollectionType type, boolean isFrozen) {
         if (type.itemTypes().stream().anyMatch(CqlType::isMultiCell)) {
-            throw CqlException.invalid("Non-frozen collections are not allowed inside collections: " + type);
+            throw CqlException.invalid(
+                    "Non-frozen collections and user-defined types are not allowed inside collections: " + type);
         }
         if (type.kind() != CollectionType.Kind.LIST && type.getKeyType() == NativeType.DURATION) {
             throw CqlException.invalid("Durations are not allowed as set elements or map keys: " + type);

@@ -148,17 +148,6 @@ final class PageAssembler {
         }
     }
 
-    /** Runs task from a callback, and fails the attempt with any exception that it throws. */
-    void runUnlessEnded(Runnable task) {
-        try {
-            if (!attempt.isEnded()) {
-                task.run();
-            }
-        } catch (RuntimeException exception) {
-            attempt.fail(exception);
-        }
-    }
-
     private void yieldLoop() {
         isYielding = true;
         attempt.getShard().getLoop().execute(() -> {
@@ -216,7 +205,7 @@ final class PageAssembler {
 
             @Override
             public void onFailure(RequestFailure failure) {
-                runUnlessEnded(() -> {
+                attempt.runUnlessEnded(() -> {
                     if (!(failure instanceof RequestFailure.ExceedsReservation(int resultBytes))) {
                         throw Failures.toReadError(attempt, failure);
                     }

@@ -116,7 +116,7 @@ final class PartitionCursor implements RequestCallback<ReadResult> {
 
     @Override
     public void onFailure(RequestFailure failure) {
-        page.runUnlessEnded(() -> {
+        page.attempt.runUnlessEnded(() -> {
             if (failure instanceof RequestFailure.ExceedsReservation(int resultBytes)) {
                 page.store.raiseReadLimit(resultBytes);
             } else if (verifier != null && verifier.tryRebind()) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the replicas within a statement's {@link ResultMemory}. Each command states what is reserved for it, and fails
  * with {@link RequestFailure.ExceedsReservation} if a replica's result is larger. Confined to the shard's loop.
  */
-final class ReservingStore implements PartitionSource {
+public final class ReservingStore implements PartitionSource {
     /** Covers a wave of answers to a range scan, which is planned to fill one page of it. */
     private static final int MIN_RANGE_SCAN_BYTES = 1 << 20;
 
@@ -31,7 +31,7 @@ final class ReservingStore implements PartitionSource {
     private int rangeScanBytes = MIN_RANGE_SCAN_BYTES;
 
     /** @param sliceBytes the size of the slices, which each read carries */
-    ReservingStore(StatementAttempt attempt, long sliceBytes) {
+    public ReservingStore(StatementAttempt attempt, long sliceBytes) {
         this.attempt = attempt;
         this.sliceBytes = sliceBytes;
         memory = attempt.getResultMemory();

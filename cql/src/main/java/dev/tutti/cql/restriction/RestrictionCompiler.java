@@ -22,6 +22,7 @@ import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.TupleType;
+import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -126,6 +127,10 @@ public final class RestrictionCompiler {
 
     private void checkComparable(Column column, Restriction.Operator operator) {
         requireFiltering(column + " is not in the primary key, and there are no secondary indexes");
+        if (column.type() instanceof UserType type && type.isMultiCell()) {
+            throw CqlException.invalid(
+                    "Column " + column + " of the non-frozen type " + type + " cannot be restricted");
+        }
         if (column.type().isMultiCell()) {
             throw CqlException.invalid(
                     "The non-frozen collection " + column + " can only be restricted by CONTAINS or a map entry");

@@ -2,6 +2,7 @@ package dev.tutti.cql.schema;
 
 import dev.tutti.cluster.change.SchemaChange.ColumnDefinition;
 import dev.tutti.cluster.metadata.ColumnKind;
+import dev.tutti.cluster.metadata.TypeMetadata;
 import dev.tutti.cql.parser.CqlParser.ColumnDefinitionContext;
 import dev.tutti.cql.parser.CqlParser.CreateTableContext;
 import dev.tutti.cql.parser.CqlParser.IdentifierContext;
@@ -13,9 +14,9 @@ import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.parser.TypeResolver;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
+import dev.tutti.cql.types.UserType;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -42,6 +43,7 @@ public record TableDefinition(List<ColumnDefinition> columns) {
                 continue;
             }
             ColumnDefinition column = parseColumn(element.columnDefinition(), types);
+            checkFieldsAreFrozen(types.parseType(column.type()), types);
             if (declared.put(column.name(), column) != null) {
                 throw CqlException.invalid("Duplicate column " + column.name());
             }
@@ -75,15 +77,23 @@ public record TableDefinition(List<ColumnDefinition> columns) {
             throw CqlException.unsupported("masked columns");
         }
         CqlType type = TypeResolver.resolve(definition.type(), types);
-        if (type instanceof CollectionType collection
-                && collection.kind() == CollectionType.Kind.LIST
-                && !collection.isFrozen()) {
-            throw CqlException.unsupported("non-frozen lists: use frozen<" + type + ">, a set or a clustering column");
-        }
+
         // The printed form spells out implicit frozen<>, and must still be within the parser's nesting limit.
         StatementParser.parseType(type.toString());
         ColumnKind kind = definition.STATIC() == null ? ColumnKind.REGULAR : ColumnKind.STATIC;
         return new ColumnDefinition(name, kind, type.toString(), false);
+    }
+
+    /** A field is one cell, so the elements of a collection in it could not be changed as its declaration suggests. */
+    private static void checkFieldsAreFrozen(CqlType type, TypeScope types) {
+        if (type instanceof UserType userType && type.isMultiCell()) {
+            for (TypeMetadata.Field field : userType.getMetadata().fields()) {
+                if (types.parseType(field.type()).isMultiCell()) {
+                    throw CqlException.invalid("Field " + field.name() + " of type " + type
+                            + " is a non-frozen collection, so the column needs the type " + type.freeze());
+                }
+            }
+        }
     }
 
     /** Returns the name of a column or field, which kind says, unless it is too long. */

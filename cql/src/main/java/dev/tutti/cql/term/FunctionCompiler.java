@@ -1,11 +1,7 @@
 package dev.tutti.cql.term;
 
-import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
-import dev.tutti.core.data.AtomCursor;
-import dev.tutti.core.data.AtomKind;
 import dev.tutti.core.data.Tokens;
-import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlLexer;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
@@ -16,10 +12,8 @@ import dev.tutti.cql.parser.CqlParser.OperandContext;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.parser.TypeResolver;
 import dev.tutti.cql.protocol.CqlException;
-import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
-import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Numbers;
@@ -80,8 +74,8 @@ final class FunctionCompiler {
                         NativeType.BIGINT, List.of(NativeType.TIMESTAMP, NativeType.DATE, NativeType.TIMEUUID));
             case "mintimeuuid", "min_timeuuid" -> compileTimeUuidBound(TimeUuids::createMinimum);
             case "maxtimeuuid", "max_timeuuid" -> compileTimeUuidBound(TimeUuids::createMaximum);
-            case "writetime" -> compileCellProperty(NativeType.BIGINT, (cell, _) -> Values.ofLong(cell.timestamp()));
-            case "ttl" -> compileCellProperty(NativeType.INT, FunctionCompiler::computeTtl);
+            case "writetime" -> compileCellProperty(CellProperty.WRITETIME);
+            case "ttl" -> compileCellProperty(CellProperty.TTL);
             case "cast" -> compileCast();
             case "tojson", "to_json" -> compileToJson();
             case "fromjson", "from_json" ->
@@ -348,51 +342,9 @@ final class FunctionCompiler {
         return createResult(term, resultType);
     }
 
-    private interface CellProperty {
-        byte @Nullable [] compute(AtomCursor cell, StatementAttempt attempt);
-    }
-
-    private static byte @Nullable [] computeTtl(AtomCursor cell, StatementAttempt attempt) {
-        if (cell.kind() != AtomKind.EXPIRING) {
-            return null;
-        }
-        long nowSeconds = attempt.requireCertainTime("compute a remaining TTL").getSeconds();
-        return Values.ofInt((int) (cell.expirySeconds() - nowSeconds));
-    }
-
-    /** Compiles WRITETIME or TTL, which is a list with one item per element for a non-frozen collection. */
-    private TypedTerm compileCellProperty(NativeType type, CellProperty property) {
+    private TypedTerm compileCellProperty(CellProperty property) {
         checkArgumentCount(1);
-        TypedTerm argument = terms.createRowCompiler().compileIfTyped(call.expression(0));
-        if (argument != null
-                && (argument.term() instanceof ElementTerms.Element || argument.term() instanceof ElementTerms.Slice)) {
-            throw CqlException.unsupported(name + " of a collection's element");
-        }
-        if (argument == null || !(argument.term() instanceof Term.ColumnValue(Column column))) {
-            throw CqlException.syntax("The argument of " + name + " must be a column");
-        }
-        if (column.kind().isPrimaryKey()) {
-            throw CqlException.invalid("Cannot use selection function " + name + " on PRIMARY KEY part " + column);
-        }
-        boolean isMultiCell = column.type().isMultiCell();
-        Term term = attempt -> {
-            RowView row = attempt.getShard().getRowView();
-            attempt.getBudget().addWork(row.estimateSearchCost(column));
-            var items = new ByteWriter().writeInt(0);
-            int itemCount = 0;
-            for (AtomCursor cell = row.openCells(column); row.nextCell(column); itemCount++) {
-                byte[] value = property.compute(cell, attempt);
-                if (!isMultiCell) {
-                    return value;
-                }
-                Wire.writeBytes(items, value);
-            }
-            Bytes.putInt(items.array(), 0, itemCount);
-            return itemCount == 0 ? null : items.toByteArray();
-        };
-        return new TypedTerm(
-                terms.readFromRow(term),
-                isMultiCell ? CollectionType.listOf(type) : type,
-                name + "(" + column.name() + ")");
+        TypedTerm term = property.compile(name, terms.createRowCompiler().compileIfTyped(call.expression(0)));
+        return new TypedTerm(terms.readFromRow(term.term()), term.type(), term.name());
     }
 }

@@ -130,6 +130,7 @@ public interface Term {
         public byte @Nullable [] evaluate(StatementAttempt attempt) {
             // A column is not copied, since its other fields may be large.
             ByteReader value = container instanceof ColumnValue(Column column)
+                            && !column.type().isMultiCell()
                     ? attempt.getShard().getRowView().openValue(column.id())
                     : new ByteReader(Objects.requireNonNullElse(container.evaluate(attempt), Bytes.EMPTY));
             byte[] field = UserType.readField(value, fieldIndex);

@@ -20,6 +20,7 @@ import dev.tutti.cql.parser.StatementParser;
 import dev.tutti.cql.parser.Syntax;
 import dev.tutti.cql.parser.TypeResolver;
 import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.Wire;
 import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
@@ -299,9 +300,17 @@ public final class TermCompiler {
                         "Invalid literal for " + name + " of type " + type + ": expected {field: value, ...}");
             }
             int index = type.requireFieldIndex(fieldName);
-            fieldsByIndex.put(index, compile(entry.value, name + "." + fieldName, fieldTypes.get(index)));
+            Term field = compile(entry.value, name + "." + fieldName, fieldTypes.get(index));
+            fieldsByIndex.put(index, type.isMultiCell() ? replaceUnsetByNull(field) : field);
         }
         return new Term.UserLiteral(fieldTypes.size(), fieldsByIndex);
+    }
+
+    private static Term replaceUnsetByNull(Term term) {
+        return attempt -> {
+            byte[] value = term.evaluate(attempt);
+            return Wire.isUnset(value) ? null : value;
+        };
     }
 
     private static List<ExpressionContext> flattenEntries(BracedAtomContext braced, String name, CollectionType type) {

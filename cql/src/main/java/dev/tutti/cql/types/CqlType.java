@@ -56,7 +56,7 @@ public sealed interface CqlType permits NativeType, CollectionType, TupleType, U
         return Arrays.equals(decoded.toByteArray(), value);
     }
 
-    /** Returns whether each element is stored as a cell of its own. */
+    /** Returns whether each element or field is stored as a cell of its own. */
     default boolean isMultiCell() {
         return false;
     }

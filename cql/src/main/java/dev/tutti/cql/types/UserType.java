@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A frozen user-defined type at one schema version, which has one instance of it. Its values are those of a tuple of
+ * A user-defined type at one schema version, which has one frozen instance of it. Its values are those of a tuple of
  * its fields. Their ordered encoding ends after the last non-null field, so adding a field changes no stored key.
  */
 public final class UserType implements CqlType {
@@ -30,12 +30,25 @@ public final class UserType implements CqlType {
     private final long expandedLength;
     private final UnaryOperator<String> nameFormatter;
 
+    /** Null in the frozen instance itself. */
+    private final @Nullable UserType frozenType;
+
     /**
      * @param fieldTypes frozen, one per field of metadata
      * @param nameFormatter quotes an identifier where CQL requires it
      */
     public UserType(
             String keyspaceName, TypeMetadata metadata, List<CqlType> fieldTypes, UnaryOperator<String> nameFormatter) {
+        this(keyspaceName, metadata, fieldTypes, nameFormatter, null);
+    }
+
+    private UserType(
+            String keyspaceName,
+            TypeMetadata metadata,
+            List<CqlType> fieldTypes,
+            UnaryOperator<String> nameFormatter,
+            @Nullable UserType frozenType) {
+        this.frozenType = frozenType;
         this.nameFormatter = nameFormatter;
         this.keyspaceName = keyspaceName;
         this.metadata = metadata;
@@ -78,6 +91,20 @@ public final class UserType implements CqlType {
                         || components.size() == tuple.componentTypes().size())
                 && IntStream.range(0, components.size())
                         .allMatch(index -> hasAllFields(tuple.componentTypes().get(index), components.get(index)));
+    }
+
+    /** Returns the variant of this type whose fields are cells of their own. */
+    public UserType createNonFrozen() {
+        return new UserType(keyspaceName, metadata, tuple.componentTypes(), nameFormatter, freeze());
+    }
+
+    /** Returns the path of a field's cell in a column that is not frozen. Fields are never dropped or reordered. */
+    public static byte[] createFieldPath(int fieldIndex) {
+        return new ByteWriter(Short.BYTES).writeShort(fieldIndex).array();
+    }
+
+    public int getFieldCount() {
+        return fieldNames.size();
     }
 
     public TypeMetadata getMetadata() {
@@ -170,7 +197,18 @@ public final class UserType implements CqlType {
     }
 
     @Override
+    public boolean isMultiCell() {
+        return frozenType != null;
+    }
+
+    @Override
+    public UserType freeze() {
+        return frozenType == null ? this : frozenType;
+    }
+
+    @Override
     public String toString() {
-        return "frozen<" + nameFormatter.apply(metadata.name()) + ">";
+        String name = nameFormatter.apply(metadata.name());
+        return isMultiCell() ? name : "frozen<" + name + ">";
     }
 }

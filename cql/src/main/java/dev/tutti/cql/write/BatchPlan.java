@@ -41,7 +41,7 @@ public final class BatchPlan implements Plan {
         }
         List<ModificationContext> modifications = batch.modification();
         checkStatementCount(modifications.size());
-        modifications.forEach(ModificationCompiler::checkAssignments);
+        modifications.forEach(OperationCompiler::checkAssignments);
         if (modifications.isEmpty()) {
             return StatementAttempt::completeWithVoid;
         }

@@ -11,17 +11,23 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
+import dev.tutti.cql.types.UserType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One assignment or deletion within a row. It writes its atoms in ascending order of path. Immutable. */
-sealed interface CellOperation {
+interface CellOperation {
     Column column();
 
     void write(StatementAttempt attempt, CellWriter cells);
 
+    /** Returns whether applying the operation twice within a request differs from applying it once. */
+    default boolean isCumulative() {
+        return false;
+    }
+
     /** Appends atoms with one statement's timestamp and expiry to the current row. */
-    record CellWriter(RowListWriter rows, long timestamp, long expirySeconds) {
+    record CellWriter(RowListWriter rows, long timestamp, long expirySeconds, WriteExecution write) {
         /** Writes a cell, or its tombstone if value is null. */
         void writeCell(int columnId, byte @Nullable [] path, byte @Nullable [] value) {
             if (value == null) {
@@ -76,6 +82,36 @@ sealed interface CellOperation {
             byte[] value = term.evaluate(attempt);
             if (!Wire.isUnset(value)) {
                 cells.writeCell(column.id(), null, value);
+            }
+        }
+    }
+
+    /** Replaces all fields of a non-frozen user-defined type. A tombstone just below the timestamp deletes the old ones. */
+    record SetFields(Column column, UserType type, Term term) implements CellOperation {
+        @Override
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
+            if (Wire.isUnset(value)) {
+                return;
+            }
+            cells.rows().writeTombstone(column.id(), null, cells.timestamp() - 1);
+            List<byte @Nullable []> fields =
+                    value == null ? List.of() : type.getTuple().split(value);
+            for (int index = 0; index < fields.size(); index++) {
+                if (fields.get(index) != null) {
+                    cells.writeCell(column.id(), UserType.createFieldPath(index), fields.get(index));
+                }
+            }
+        }
+    }
+
+    /** Sets one field of a non-frozen user-defined type; with null, deletes it. */
+    record SetField(Column column, int fieldIndex, Term term) implements CellOperation {
+        @Override
+        public void write(StatementAttempt attempt, CellWriter cells) {
+            byte[] value = term.evaluate(attempt);
+            if (!Wire.isUnset(value)) {
+                cells.writeCell(column.id(), UserType.createFieldPath(fieldIndex), value);
             }
         }
     }

@@ -1,15 +1,12 @@
 package dev.tutti.cql.write;
 
 import dev.tutti.cql.execution.StatementAttempt;
-import dev.tutti.cql.parser.CqlParser.AssignmentContext;
-import dev.tutti.cql.parser.CqlParser.CellTargetContext;
 import dev.tutti.cql.parser.CqlParser.ConditionContext;
 import dev.tutti.cql.parser.CqlParser.DeleteContext;
 import dev.tutti.cql.parser.CqlParser.ExpressionContext;
 import dev.tutti.cql.parser.CqlParser.IdentifierContext;
 import dev.tutti.cql.parser.CqlParser.InsertContext;
 import dev.tutti.cql.parser.CqlParser.ModificationContext;
-import dev.tutti.cql.parser.CqlParser.OperandContext;
 import dev.tutti.cql.parser.CqlParser.TableNameContext;
 import dev.tutti.cql.parser.CqlParser.UpdateContext;
 import dev.tutti.cql.parser.CqlParser.WhereContext;
@@ -23,12 +20,10 @@ import dev.tutti.cql.term.Compilation;
 import dev.tutti.cql.term.JsonTerms;
 import dev.tutti.cql.term.Term;
 import dev.tutti.cql.term.TermCompiler;
-import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.NativeType;
 import dev.tutti.cql.types.Values;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles an INSERT, UPDATE or DELETE on one table. */
 public final class ModificationCompiler {
-    private static final Term NULL = new Term.Constant(null);
 
     private final TermCompiler terms;
     private final Table table;
@@ -52,7 +46,7 @@ public final class ModificationCompiler {
     }
 
     public static ModificationPlan compile(Compilation compilation, ModificationContext modification) {
-        checkAssignments(modification);
+        OperationCompiler.checkAssignments(modification);
         var statement = (ParserRuleContext) modification.getChild(0);
         if (statement.getRuleContext(ConditionContext.class, 0) != null) {
             throw CqlException.unsupported("lightweight transactions (IF)");
@@ -117,7 +111,7 @@ public final class ModificationCompiler {
             if (column.kind().isPrimaryKey()) {
                 keyValues.put(column, value);
             } else {
-                operations.add(createReplacement(column, value));
+                operations.add(OperationCompiler.createReplacement(column, value));
             }
         });
         Set<Column> columns = valuesByColumn.keySet();
@@ -143,79 +137,11 @@ public final class ModificationCompiler {
         }
     }
 
-    private static CellOperation createReplacement(Column column, Term value) {
-        return column.type().isMultiCell()
-                ? new CellOperation.AddElements(column, value, true)
-                : new CellOperation.SetCell(column, value);
-    }
-
-    /** Refuses a column that is both replaced and assigned again. This is a syntax error, so it precedes all others. */
-    static void checkAssignments(ModificationContext modification) {
-        UpdateContext update = modification.update();
-        if (update == null) {
-            return;
-        }
-        var isReplacedByName = new HashMap<String, Boolean>();
-        for (AssignmentContext assignment : update.assignment()) {
-            boolean isReplacement = assignment.cellTarget().element == null
-                    && assignment.operator.getText().equals("=")
-                    && assignment.expression().operators.isEmpty();
-            String name = Syntax.getName(assignment.cellTarget().column);
-            Boolean wasReplacement = isReplacedByName.put(name, isReplacement);
-            if (wasReplacement != null && (wasReplacement || isReplacement)) {
-                throw CqlException.syntax("Multiple incompatible assignments to column " + name);
-            }
-        }
-    }
-
     private ModificationPlan compileUpdate(UpdateContext update) {
-        update.assignment().forEach(assignment -> operations.add(compileAssignment(assignment)));
+        update.assignment()
+                .forEach(assignment -> operations.add(
+                        new OperationCompiler(terms, assignment.cellTarget()).compileAssignment(assignment)));
         return compileWhere("UPDATE", update.where(), WriteAttributes.compile(terms, update.using()));
-    }
-
-    private CellOperation compileAssignment(AssignmentContext assignment) {
-        Column column = resolveTarget(assignment.cellTarget());
-        if (assignment.counterDelta != null) {
-            throw CqlException.unsupported("counters");
-        }
-        ExpressionContext value = assignment.expression();
-        String operator = assignment.operator.getText();
-        ExpressionContext element = assignment.cellTarget().element;
-        if (element != null) {
-            CollectionType type = requireMultiCell(column);
-            if (type.kind() != CollectionType.Kind.MAP || !operator.equals("=")) {
-                throw CqlException.invalid(
-                        "Only a map's entry can be set, with =; not " + column + "[...] " + operator);
-            }
-            return new CellOperation.SetElement(
-                    column,
-                    terms.compile(element, "key(" + column.name() + ")", type.getKeyType()),
-                    terms.compile(
-                            value,
-                            "value(" + column.name() + ")",
-                            type.itemTypes().getLast()));
-        }
-        if (!operator.equals("=")) {
-            return compileElementChange(column, operator.equals("+="), Syntax.getOnlyOperand(value));
-        }
-        String leftName = Syntax.findColumnName(value.operand(0));
-        if (value.operators.size() == 1 && leftName != null) {
-            String arithmetic = value.operators.getFirst().getText();
-            if (!leftName.equals(column.name()) || !(arithmetic.equals("+") || arithmetic.equals("-"))) {
-                throw CqlException.syntax("Only X = X + value and X = X - value can refer to a column");
-            }
-            return compileElementChange(column, arithmetic.equals("+"), value.operand(1));
-        }
-        return createReplacement(column, terms.compile(value, column.name(), column.type()));
-    }
-
-    private CellOperation compileElementChange(Column column, boolean isAddition, OperandContext operand) {
-        CollectionType type = requireMultiCell(column);
-        if (isAddition) {
-            return new CellOperation.AddElements(column, terms.compile(operand, column.name(), type), false);
-        }
-        CollectionType setType = CollectionType.setOf(type.getKeyType());
-        return new CellOperation.RemoveElements(column, setType, terms.compile(operand, column.name(), setType));
     }
 
     private ModificationPlan compileDelete(DeleteContext delete) {
@@ -223,17 +149,7 @@ public final class ModificationCompiler {
         if (attributes.ttl() != null) {
             throw CqlException.syntax("DELETE takes no TTL");
         }
-        for (CellTargetContext target : delete.cellTarget()) {
-            Column column = resolveTarget(target);
-            if (target.element == null) {
-                operations.add(new CellOperation.SetCell(column, NULL));
-            } else {
-                CollectionType type = requireMultiCell(column);
-                String name = (type.kind() == CollectionType.Kind.MAP ? "key(" : "value(") + column.name() + ")";
-                Term key = terms.compile(target.element, name, type.getKeyType());
-                operations.add(new CellOperation.SetElement(column, key, NULL));
-            }
-        }
+        delete.cellTarget().forEach(target -> operations.add(new OperationCompiler(terms, target).compileDeletion()));
         return compileWhere("DELETE", delete.where(), attributes);
     }
 
@@ -256,24 +172,5 @@ public final class ModificationCompiler {
     private boolean isStaticOnly() {
         return !operations.isEmpty()
                 && operations.stream().allMatch(operation -> operation.column().isStatic());
-    }
-
-    private Column resolveTarget(CellTargetContext target) {
-        Column column = table.requireColumn(Syntax.getName(target.column));
-        if (target.field != null) {
-            throw CqlException.unsupported(
-                    "changing one field of column " + column + ": a frozen value is written whole");
-        }
-        if (column.kind().isPrimaryKey()) {
-            throw CqlException.invalid("PRIMARY KEY part " + column + " cannot be set or deleted");
-        }
-        return column;
-    }
-
-    private static CollectionType requireMultiCell(Column column) {
-        if (column.type() instanceof CollectionType type && type.isMultiCell()) {
-            return type;
-        }
-        throw CqlException.unsupported("counters or changing a part of column " + column + " of type " + column.type());
     }
 }

@@ -58,6 +58,9 @@ public final class ModificationPlan implements Plan {
 
     private final CellOperation[][] regularGroups;
 
+    /** As in Cassandra, the static operations apply once for each row that IN selects. Few kinds show that. */
+    private final boolean repeatsStaticGroups;
+
     ModificationPlan(
             Table table,
             String verb,
@@ -78,6 +81,8 @@ public final class ModificationPlan implements Plan {
         access = new TableAccess(table, Permission.WRITE, columnIds, !verb.equals("DELETE"));
         staticGroups = groupOperations(operations, ColumnKind.STATIC, false);
         regularGroups = groupOperations(operations, ColumnKind.REGULAR, rowEffect != RowEffect.NONE);
+        repeatsStaticGroups =
+                operations.stream().anyMatch(operation -> operation.column().isStatic() && operation.isCumulative());
         exactClustering = new ExactClustering(table);
         dropFilter = new ColumnDropFilter(table, operations);
         restoreFloorMicros = table.getMetadata().getRestoreState().timestampFloorMicros();
@@ -164,7 +169,8 @@ public final class ModificationPlan implements Plan {
         var cells = new CellOperation.CellWriter(
                 attempt.getShard().getRowWriter(),
                 timestamp,
-                ttlSeconds == 0 ? Atoms.NO_EXPIRY : attempt.getNowSeconds() + ttlSeconds);
+                ttlSeconds == 0 ? Atoms.NO_EXPIRY : attempt.getNowSeconds() + ttlSeconds,
+                write);
         if (keys.isEmpty()) {
             return;
         }
@@ -178,10 +184,10 @@ public final class ModificationPlan implements Plan {
             }
         } else {
             List<byte[][]> clusterings = restrictions.evaluateClusteringValues(attempt);
-            if (!clusterings.isEmpty()) {
-                target.addRow(RowKeys.getStaticKey(), staticGroups, RowEffect.NONE, NO_VALUES);
-            }
             for (int index = 0; index < clusterings.size(); index++) {
+                if (index == 0 || repeatsStaticGroups) {
+                    target.addRow(RowKeys.getStaticKey(), staticGroups, RowEffect.NONE, NO_VALUES);
+                }
                 byte[][] values = clusterings.get(index);
                 target.addRow(table.createRowKey(values), regularGroups, rowEffect, values);
             }
@@ -209,11 +215,29 @@ public final class ModificationPlan implements Plan {
         void addRow(byte[] rowKey, CellOperation[][] groups, RowEffect effect, byte[][] clusteringValues) {
             for (CellOperation[] group : groups) {
                 for (int index = 0; index < keys.size(); index++) {
-                    byte[] row = encodeRow(rowKey, group, effect);
-                    dropFilter.checkRow(row, cells.timestamp(), attempt.getTime());
-                    write.add(keys.get(index), exactClustering.addCells(row, clusteringValues, attempt));
+                    PartitionKey key = keys.get(index);
+                    addEncodedRow(key, encodeRow(rowKey, group, effect), clusteringValues);
+                    if (write.hasListEdits()) {
+                        bindListEdits(key, rowKey, clusteringValues);
+                    }
                 }
             }
+        }
+
+        private void addEncodedRow(PartitionKey key, byte[] row, byte[][] clusteringValues) {
+            dropFilter.checkRow(row, cells.timestamp(), attempt.getTime());
+            write.add(key, exactClustering.addCells(row, clusteringValues, attempt));
+        }
+
+        private void bindListEdits(PartitionKey key, byte[] rowKey, byte[][] clusteringValues) {
+            write.getListEdits().bindToRow(ModificationPlan.this, key, rowKey, atomWriter -> {
+                RowListWriter rows = cells.rows();
+                rows.output().clear();
+                rows.beginRow(rowKey);
+                atomWriter.accept(cells);
+                rows.endRow();
+                addEncodedRow(key, rows.output().toByteArray(), clusteringValues);
+            });
         }
 
         private byte[] encodeRow(byte[] rowKey, CellOperation[] group, RowEffect effect) {

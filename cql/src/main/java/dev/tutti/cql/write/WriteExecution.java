@@ -49,6 +49,10 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private boolean mayBeApplied;
     private @Nullable RequestFailure failure;
 
+    // Null unless the request has such operations.
+    private @Nullable ListPaths listPaths;
+    private @Nullable ListEdits listEdits;
+
     WriteExecution(StatementAttempt attempt, boolean isLoggedBatch) {
         this.attempt = attempt;
         this.isLoggedBatch = isLoggedBatch;
@@ -63,6 +67,29 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
             hasGeneratedTimestamp = true;
         }
         return defaultTimestamp;
+    }
+
+    /** See {@link ListPaths#createPrefix}. The time is the request's even with USING TIMESTAMP, so arrival orders appends. */
+    byte[] createListPathPrefix(ListPaths.Section section, byte[] list) {
+        if (listPaths == null) {
+            // Without a timestamp from the client, a repeated request cannot be recognized anyway.
+            listPaths = new ListPaths(
+                    attempt.getOptions().timestampMicros() == QueryOptions.NO_TIMESTAMP
+                            ? attempt.getShard().getLoop().getRandom().nextLong()
+                            : attempt.getSession().getClientHash());
+        }
+        return listPaths.createPrefix(section, getDefaultTimestamp(), list);
+    }
+
+    ListEdits getListEdits() {
+        if (listEdits == null) {
+            listEdits = new ListEdits(attempt);
+        }
+        return listEdits;
+    }
+
+    boolean hasListEdits() {
+        return listEdits != null;
     }
 
     /** Warns, once per request, of a timestamp that table accepts only while it is younger than its grace period. */
@@ -102,6 +129,14 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
     void start() {
+        if (listEdits == null) {
+            mergeAndSend();
+        } else {
+            listEdits.readAndApply(this::mergeAndSend);
+        }
+    }
+
+    private void mergeAndSend() {
         if (mutations.size() > 1) {
             mergeByPartition();
         }
