@@ -206,6 +206,17 @@ tests:
           - {labels: '{alertname="TuttiDiskLow",instance="full"}', value: 1}
           - {labels: '{alertname="TuttiDiskLow",instance="filling"}', value: 1}
 
+  - name: a sync hangs
+    interval: 1m
+    input_series:
+      - {series: 'tutti_disk_sync_pending_seconds{job="tutti",instance="hung"}', values: '0 4'}
+      - {series: 'tutti_disk_sync_pending_seconds{job="tutti",instance="healthy"}', values: '0 0.02'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TuttiDiskHung",instance="hung"}', value: 1}
+
   - name: a clock is off or not trusted
     interval: 1m
     input_series:

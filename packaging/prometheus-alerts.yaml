@@ -85,6 +85,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The disk has too little room for compaction, or fills within a day.'
+      - alert: TuttiDiskHung
+        expr: 'tutti_disk_sync_pending_seconds > 3'
+        labels: {severity: critical}
+        annotations:
+          summary: 'A sync hangs, so the node acknowledges no write.'
       - alert: TuttiClockOffset
         expr: 'abs(tutti_clock_offset_seconds) > 0.25 or tutti_clock_trusted == 0'
         for: 2m

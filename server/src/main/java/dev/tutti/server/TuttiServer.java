@@ -284,6 +284,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
         return new NodeMonitor.ServerFacts(
                 state,
                 usableDiskBytes,
+                stack.getThreads().getSyncTimers().getMaxPendingDuration(),
                 listener == null ? 0 : listener.getConnectionCount(),
                 stack.getTls().getCertificateExpiry(),
                 stack.getNetwork().findRecentIncompatibility());

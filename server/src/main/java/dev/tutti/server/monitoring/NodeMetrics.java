@@ -193,6 +193,10 @@ final class NodeMetrics {
         addGauge("heap_used_bytes", "Heap in use, garbage included", runtime.totalMemory() - runtime.freeMemory());
         addGauge("heap_max_bytes", "The heap's limit", runtime.maxMemory());
         addGauge("disk_usable_bytes", "Free space on the data directory's disk", server.usableDiskBytes());
+        addGauge(
+                "disk_sync_pending_seconds",
+                "For how long the oldest running sync has waited for the disk",
+                server.pendingSyncDuration().toMillis() / 1e3);
         addCounter("cpu_seconds", "CPU time of the process", cpuTime.toMillis() / 1e3);
         server.certificateExpiry()
                 .ifPresent(expiry -> addGauge(

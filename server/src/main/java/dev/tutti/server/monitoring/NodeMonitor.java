@@ -12,6 +12,7 @@ import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.Stall;
 import dev.tutti.server.runtime.NodeThreads;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +29,7 @@ public final class NodeMonitor {
     public record ServerFacts(
             ProcessState state,
             long usableDiskBytes,
+            Duration pendingSyncDuration,
             int clientConnectionCount,
             Optional<Instant> certificateExpiry,
             Optional<String> peerIncompatibility) {}

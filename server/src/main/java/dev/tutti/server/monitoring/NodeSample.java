@@ -22,6 +22,7 @@ record NodeSample(
         MembershipStatus cluster) {
     private static final Duration CERTIFICATE_WARNING_PERIOD = Duration.ofDays(30);
     private static final long MAX_SILENT_CLOCK_LAG_MICROS = TimeUnit.SECONDS.toMicros(30);
+    private static final Duration MAX_SILENT_SYNC_DURATION = Duration.ofSeconds(3);
     private static final long STALL_SECONDS = 20;
     private static final int MAX_WARNING_COUNT = 8;
 
@@ -110,6 +111,10 @@ record NodeSample(
         cluster.pendingDataLosses().forEach(loss -> warnings.add(loss.formatWarning()));
         if (isDiskFull()) {
             warnings.add("the disk is full, so writes are refused; free space or add nodes");
+        }
+        if (server.pendingSyncDuration().compareTo(MAX_SILENT_SYNC_DURATION) > 0) {
+            warnings.add("a sync has waited for the disk for over " + MAX_SILENT_SYNC_DURATION.toSeconds()
+                    + " s, so this copy acknowledges no write; check the disk");
         }
         server.peerIncompatibility()
                 .ifPresent(reason -> warnings.add("cannot connect to a peer that is running: " + reason));

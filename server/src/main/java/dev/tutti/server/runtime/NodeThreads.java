@@ -26,6 +26,7 @@ public final class NodeThreads implements AutoCloseable {
     private final List<ExecutorService> backupPools;
     private final LoopOverruns overruns = new LoopOverruns();
     private final StallLog stalls = new StallLog();
+    private final SyncTimers syncTimers = new SyncTimers();
     private final ProcessorAffinity affinity;
     private final NettyEventLoop controlLoop;
     private final NettyEventLoop acceptLoop;
@@ -52,7 +53,8 @@ public final class NodeThreads implements AutoCloseable {
             return thread;
         };
         BiFunction<String, LoopThread, NettyEventLoop> createLoop = (name, thread) -> {
-            Executor syncThread = createPool(namePrefix + "-log-" + name + "-", 1, false);
+            Executor syncThread =
+                    syncTimers.createTimedExecutor(createPool(namePrefix + "-log-" + name + "-", 1, false));
             return new NettyEventLoop(thread, memoryBudget, workClass -> switch (workClass) {
                 case LOG -> syncThread;
                 case READ -> readPool;
@@ -82,8 +84,9 @@ public final class NodeThreads implements AutoCloseable {
                 new LoopThread.Recorders(new LoopOverruns(), stalls, true),
                 failureListener);
         loopThreads.add(logThread);
+        Executor inlineSyncs = syncTimers.createTimedExecutor(Runnable::run);
         logLoop = new NettyEventLoop(
-                logThread, memoryBudget, workClass -> workClass == WorkClass.LOG ? Runnable::run : backgroundPool);
+                logThread, memoryBudget, workClass -> workClass == WorkClass.LOG ? inlineSyncs : backgroundPool);
         logLoop.execute(() -> affinity.restrictWorker(Linux.CURRENT_THREAD));
         loopThreads.forEach(LoopThread::start);
     }
@@ -95,6 +98,10 @@ public final class NodeThreads implements AutoCloseable {
     /** Returns the loop that accepts clients and runs their TLS handshakes. */
     public NettyEventLoop getAcceptLoop() {
         return acceptLoop;
+    }
+
+    public SyncTimers getSyncTimers() {
+        return syncTimers;
     }
 
     public LoopOverruns getOverruns() {
