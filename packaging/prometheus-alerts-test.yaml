@@ -146,6 +146,7 @@ tests:
     input_series:
       - {series: 'tutti_backdated_writes_total{job="tutti",instance="backdated"}', values: '0x2 1x70'}
       - {series: 'tutti_audit_repaired_rows_total{job="tutti",instance="damaged"}', values: '0x2 1x70'}
+      - {series: 'tutti_read_sample_mismatches_total{job="tutti",instance="coordinator"}', values: '0x2 1x70'}
     promql_expr_test:
       - expr: *firing
         eval_time: 2m
@@ -155,6 +156,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="TuttiBackdatedWrites",instance="backdated"}', value: 1}
           - {labels: '{alertname="TuttiAuditFoundLoss",instance="damaged"}', value: 1}
+          - {labels: '{alertname="TuttiReplicasDiffer",instance="coordinator"}', value: 1}
       - expr: *firing
         eval_time: 70m
         exp_samples: []

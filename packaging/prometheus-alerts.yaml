@@ -102,6 +102,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'The audit restored rows that this replica had lost. Check its disk.'
+      - alert: TuttiReplicasDiffer
+        expr: 'increase(tutti_read_sample_mismatches_total[1h]) > 0'
+        for: 0m
+        labels: {severity: critical}
+        annotations:
+          summary: 'A sampled read found replicas that differ although repair considered them equal. Run `tutti repair --full`, and check their disks. The log names them.'
       - alert: TuttiCertificateExpires
         expr: 'tutti_certificate_expiry_timestamp_seconds - time() < 30 * 86400'
         for: 1h

@@ -232,6 +232,11 @@ public final class ClusterMember implements ClusterService, DiskMarkerVoter {
         return Futures.callOn(context.loop(), () -> dataLosses.recordLoss(command, address, affectedData));
     }
 
+    @Override
+    public boolean hasAcceptedDataLoss() {
+        return dataLosses.mayHaveLoss();
+    }
+
     /** Use it on the control loop. */
     public Rpc getControlRpc() {
         return context.rpc();

@@ -22,6 +22,9 @@ public interface ClusterService extends MetadataView {
     /** Returns whether this process created the disk's identity. Any other disk may be an old copy. */
     boolean isNewDisk();
 
+    /** Returns whether this node knows of a use of --accept-data-loss that tutti clear-data-loss has yet to clear. */
+    boolean hasAcceptedDataLoss();
+
     /**
      * Has the change decided. The result, which contains it, comes once every live node has applied it or 1.5 probe
      * intervals have passed, so a schema statement needs no further wait for agreement. Fails with {@link

@@ -184,6 +184,11 @@ final class InMemoryCluster implements ClusterService, Liveness, SchemaChangeSer
     }
 
     @Override
+    public boolean hasAcceptedDataLoss() {
+        return false;
+    }
+
+    @Override
     public boolean isNewDisk() {
         throw new UnsupportedOperationException();
     }

@@ -17,6 +17,7 @@ import dev.tutti.replication.convergence.recovery.NodeDisk;
 import dev.tutti.replication.handover.Handover;
 import dev.tutti.replication.handover.HandoverReceiver;
 import dev.tutti.replication.request.DataService;
+import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.dispatch.ShardRouter;
 import dev.tutti.replication.request.routing.NodeSuspicions;
@@ -204,6 +205,11 @@ public final class DataNode {
     /** Returns one service per shard, each confined to that shard's loop. */
     public List<DataService> getDataServices() {
         return dataServices;
+    }
+
+    /** Call this on the shard's loop. */
+    public RequestStatistics getRequestStatistics(int shardIndex) {
+        return shards.get(shardIndex).coordinator().getStatistics();
     }
 
     public SnapshotService getSnapshots() {

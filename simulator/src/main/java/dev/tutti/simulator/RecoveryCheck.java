@@ -44,6 +44,7 @@ final class RecoveryCheck {
     void checkReplicas() {
         var _ = inspectReplicas(inspector -> {
             inspector.requireSoundWatermarks();
+            inspector.requireSoundSummaries();
             inspector.recordPossibleReads(cluster.getHistory());
             return Optional.empty();
         });

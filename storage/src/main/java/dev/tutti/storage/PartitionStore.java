@@ -38,6 +38,12 @@ public interface PartitionStore {
     /** Announces the partitions that are read next, so that their memory is loaded in parallel. */
     void prefetch(List<PartitionKey> keys);
 
+    /**
+     * Returns, from memory, an upper bound of the HLC times of the atoms that {@link #read} sees now. It is
+     * {@link Long#MAX_VALUE} if the read would be refused.
+     */
+    long getMaxHlcTime(PartitionKey key);
+
     /** Reads the partition as it is now. The callback runs inline unless the read needs the disk or is long. */
     void read(ReadCommand command, ReadCallback callback);
 

@@ -50,6 +50,11 @@ public record StorageSettings(
         return Math.max(1, (int) ((long) blockBytes * Math.min(blockBytes, 4 * KIB) / KIB));
     }
 
+    /** Returns the memory for the HLC times of recently written partitions: 2 MiB, or 260,000 of them, in a large heap. */
+    public long getMaxHlcTimeTableBytes() {
+        return memtableBytes / 32;
+    }
+
     /** Returns the production settings for an engine that may keep heapBytes of live objects. */
     public static StorageSettings createDefault(int rangeCount, long heapBytes) {
         long memtableBytes = Math.clamp(heapBytes / 10, MIB, 64 * MIB);

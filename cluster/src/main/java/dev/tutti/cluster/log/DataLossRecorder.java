@@ -27,6 +27,7 @@ public final class DataLossRecorder {
     private final DurableFile file;
     private final CompletableFuture<Void> loading;
     private List<AcceptedDataLoss> pendingLosses = List.of();
+    private volatile boolean mayHaveLoss = true;
 
     public DataLossRecorder(MemberContext context, DurableFile file) {
         this.context = context;
@@ -51,6 +52,7 @@ public final class DataLossRecorder {
                 return CompletableFuture.completedFuture(loss);
             }
             LOGGER.warn("{}", loss.formatWarning());
+            mayHaveLoss = true;
             CompletableFuture<Void> write = storeLosses(
                     Stream.concat(pendingLosses.stream(), Stream.of(loss)).toList());
             return write.applyToEither(context.loop().delay(context.toNanos(WRITE_TIMEOUT_INTERVALS)), _ -> loss);
@@ -62,7 +64,14 @@ public final class DataLossRecorder {
         return pendingLosses;
     }
 
+    /** Returns false only if neither this node nor its metadata has a loss. Thread-safe. */
+    public boolean mayHaveLoss() {
+        return mayHaveLoss;
+    }
+
     private void removeRecordedLosses() {
+        mayHaveLoss = !pendingLosses.isEmpty()
+                || !MemberHistory.of(context.getMetadata()).dataLosses().isEmpty();
         if (pendingLosses.stream().anyMatch(this::isRecorded)) {
             var _ = storeLosses(
                     pendingLosses.stream().filter(loss -> !isRecorded(loss)).toList());

@@ -8,6 +8,8 @@ package dev.tutti.cluster.version;
 public enum ClusterFeature {
     /** A peer that is asked for the time also says whether its own clock is confirmed. */
     CLOCK_REPORTS(5),
+    /** A replica may answer a read with a summary of its copy, in place of rows. */
+    READ_CONFIRMATIONS(5),
 
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),

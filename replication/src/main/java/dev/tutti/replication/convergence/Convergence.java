@@ -81,6 +81,7 @@ public final class Convergence {
     private final ProgressWaiters waiters;
     private final ResponderContext responderContext;
     private final PullResponder pullResponder;
+    private final PartitionSummarizer summarizer;
 
     private boolean isStarted;
     private boolean isStopped;
@@ -131,6 +132,7 @@ public final class Convergence {
         responderContext =
                 new ResponderContext(context, table, closedTimestampPublisher, purgeRules, rollbacks, eligibility);
         pullResponder = new PullResponder(responderContext);
+        summarizer = new PartitionSummarizer(context, table, closedTimestampPublisher);
 
         table.update(closedTimestampPublisher.getDurableClosedTimestamp(), store::restoreKeyspace);
         store.restoreObservedPositions(table);
@@ -237,6 +239,10 @@ public final class Convergence {
     /** Call this before serving a request from address. A node that is reachable must check a restarted disk first. */
     public void recordContact(String address) {
         rollbacks.recordContact(address);
+    }
+
+    public PartitionSummarizer getSummarizer() {
+        return summarizer;
     }
 
     public ReplicaEligibility getEligibility() {

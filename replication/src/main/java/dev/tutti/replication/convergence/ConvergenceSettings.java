@@ -32,6 +32,7 @@ public record ConvergenceSettings(
 
     private static final int ROUND_TIMEOUT_TICKS = 4;
     private static final int LAG_TICKS = 20;
+    private static final int STALL_TICKS = 8;
     private static final int STEP_RANGE_COUNT = 128;
     private static final int MAX_STEP_COUNT = 32;
     private static final int BOOTSTRAP_START_STEP_FACTOR = 8;
@@ -123,6 +124,11 @@ public record ConvergenceSettings(
     /** Returns for how long a disk may have run after the last position that a peer has, for that peer to attest. */
     public long getAttesterWindowMillis() {
         return ATTESTER_WINDOW_TICKS * tickInterval.toMillis();
+    }
+
+    /** Returns how far a complete HLC time must trail to count as stalled. Idle rounds alone never take that long. */
+    public long getStallThresholdMicros() {
+        return STALL_TICKS * getTickMicros();
     }
 
     /** Returns how far behind the closed timestamp a pair's progress must be to count as a backlog. */

@@ -144,6 +144,7 @@ final class ReplicaUpdater {
 
     private void updateReplicas(List<RangeReplica> replicas) {
         long nowNanos = context.getNowNanos();
+        long stallThresholdMicros = context.settings().getStallThresholdMicros();
         var pending = new ArrayList<RangeReplica>();
         for (RangeReplica replica : replicas) {
             if (replica.isRetired()) {
@@ -151,6 +152,9 @@ final class ReplicaUpdater {
             }
             if (!eligibility.mayBeInObsoleteReplicaSet(replica)) {
                 replica.advanceWatermarks(closedTimestampPublisher.getDurableClosedTimestamp());
+            }
+            if (context.settings().isEnabled()) {
+                replica.requirePullsOncePerStall(stallThresholdMicros);
             }
             boolean isPending = replica.hasPendingWork() || readiness.needsBootstrap(replica);
             // Without peers no round changes the replica, and its watermark follows the closed timestamp.

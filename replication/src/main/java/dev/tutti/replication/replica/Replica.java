@@ -10,6 +10,8 @@ import dev.tutti.core.data.ReadResultBuilder;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.ShardContext;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.PartitionSummarizer;
+import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.convergence.recovery.ReplicaEligibility;
 import dev.tutti.storage.ReadCallback;
 import dev.tutti.storage.StorageException;
@@ -187,6 +189,7 @@ public final class Replica {
         private final int range;
         private boolean isAsynchronous;
         private boolean hasWaitedForBootstrap;
+        private int keyspaceId;
         private long watermark;
 
         ActiveRead(Fence fence, ReplicaRead request, ReplicaResponder responder) {
@@ -213,6 +216,10 @@ public final class Replica {
             if (!checkMayAnswer()) {
                 return false;
             }
+            if (request.hasFlag(ReplicaRead.REPORTS_SUMMARY) && reportSummary()) {
+                responder.respond(ReplicaStatus.CONFIRMED, watermark);
+                return false;
+            }
             RangeScanScope rangeScan = request.rangeScan();
             if (rangeScan != null) {
                 shard.storage().listPartitions(request.command(), rangeScan, this);
@@ -224,6 +231,22 @@ public final class Replica {
         }
 
         /**
+         * Returns whether the summary replaces the rows. Call it in the task that reads storage: a later summary could
+         * have bounds above a write that the rows lack.
+         */
+        private boolean reportSummary() {
+            PartitionSummarizer summarizer = convergence.getSummarizer();
+            PartitionSummary summary = summarizer.summarizePartition(
+                    keyspaceId, range, request.command().key());
+            responder.recordSummary(summary);
+            PartitionSummary source = request.sourceSummary();
+            return request.hasFlag(ReplicaRead.MAY_CONFIRM)
+                    && (source == null
+                            ? summary.isRepaired(summarizer.getBoundSkewMicros())
+                            : summary.provesEquality(source));
+        }
+
+        /**
          * Returns whether this replica's answer may count. If not, refuses the read, or restarts it once when a
          * bootstrap starts.
          */
@@ -232,9 +255,10 @@ public final class Replica {
             if (table == null) {
                 return false;
             }
+            keyspaceId = table.keyspaceId();
             RangeScanScope rangeScan = request.rangeScan();
             if (rangeScan != null && rangeScan.hasSeveralRanges()) {
-                return checkMayList(table.keyspaceId(), rangeScan.ranges());
+                return checkMayList(rangeScan.ranges());
             }
             ReplicaStatus status = switch (eligibility.getReadReadiness(table.keyspaceId(), range)) {
                 case READY -> ReplicaStatus.OK;
@@ -264,7 +288,7 @@ public final class Replica {
         /**
          * Refuses unless all ranges are ready. The coordinator then asks for each alone, which may wait or be provisional.
          */
-        private boolean checkMayList(int keyspaceId, BitSet ranges) {
+        private boolean checkMayList(BitSet ranges) {
             if (fence.epoch() != shard.metadata().get().getEpoch()
                     && ranges.stream()
                             .anyMatch(listed ->

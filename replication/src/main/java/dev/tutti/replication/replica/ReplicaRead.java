@@ -5,6 +5,7 @@ import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
+import dev.tutti.replication.convergence.PartitionSummary;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,18 @@ import org.jspecify.annotations.Nullable;
  * @param flags a combination of this record's constants
  * @param expectedHash with {@link #HAS_EXPECTED_HASH}, the hash of a result that the coordinator already has
  * @param expectedRows with {@link #HAS_EXPECTED_ROWS}, atoms that another replica has shown; otherwise empty
+ * @param sourceSummary with {@link #MAY_CONFIRM}, that of the replica that reads the rows, if the coordinator has it
  */
 public record ReplicaRead(
-        ReadCommand command, @Nullable RangeScanScope rangeScan, int flags, long expectedHash, byte[] expectedRows) {
+        ReadCommand command,
+        @Nullable RangeScanScope rangeScan,
+        int flags,
+        long expectedHash,
+        byte[] expectedRows,
+        @Nullable PartitionSummary sourceSummary) {
+    /** The response ends with the {@link PartitionSummary} of the copy that it describes. */
+    public static final int REPORTS_SUMMARY = 1;
+
     /** The consistency level cannot be met without a replica that is only provisional. */
     public static final int ACCEPTS_PROVISIONAL = 2;
 
@@ -34,6 +44,18 @@ public record ReplicaRead(
     /** The response ends with the replica's incarnation. Earlier releases ignore the flag. */
     public static final int REPORTS_INCARNATION = 64;
 
+    /** The replica reads nothing if it expects its summary to prove that its copy is that of another replica. */
+    public static final int MAY_CONFIRM = 128;
+
+    public ReplicaRead(
+            ReadCommand command,
+            @Nullable RangeScanScope rangeScan,
+            int flags,
+            long expectedHash,
+            byte[] expectedRows) {
+        this(command, rangeScan, flags, expectedHash, expectedRows, null);
+    }
+
     public boolean hasFlag(int flag) {
         return (flags & flag) != 0;
     }
@@ -49,6 +71,12 @@ public record ReplicaRead(
             output.writeSizedBytes(expectedRows);
         }
         output.writeVarInt(command.lastKeyColumnId());
+        if (hasFlag(MAY_CONFIRM)) {
+            output.writeBoolean(sourceSummary != null);
+        }
+        if (sourceSummary != null) {
+            sourceSummary.writeTo(output);
+        }
     }
 
     public static ReplicaRead readFrom(ByteReader input) {
@@ -58,6 +86,9 @@ public record ReplicaRead(
         long expectedHash = input.readLong();
         byte[] expectedRows = (flags & HAS_EXPECTED_ROWS) == 0 ? Bytes.EMPTY : input.readSizedBytes();
         command = command.withColumns(command.unselectedColumnMask(), input.readVarInt());
-        return new ReplicaRead(command, rangeScan, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows);
+        PartitionSummary sourceSummary =
+                (flags & MAY_CONFIRM) != 0 && input.readBoolean() ? PartitionSummary.readFrom(input) : null;
+        return new ReplicaRead(
+                command, rangeScan, flags & ~HAS_LAST_KEY_COLUMN, expectedHash, expectedRows, sourceSummary);
     }
 }

@@ -15,8 +15,10 @@ import dev.tutti.core.memory.Reservation;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.MessageType;
 import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.convergence.PartitionSummary;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +29,8 @@ import org.slf4j.LoggerFactory;
  * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
- *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes)
+ *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
+ *           or with {@link ReplicaRead#REPORTS_SUMMARY} the {@link PartitionSummary}, unless the read is refused at once
  * </pre>
  */
 public final class ReplicaServer {
@@ -187,6 +190,7 @@ public final class ReplicaServer {
         private final long requestId;
         private final int slot;
         private boolean reportsIncarnation;
+        private @Nullable PartitionSummary summary;
 
         RemoteResponder(Endpoint coordinator, MessageType type, ByteReader request) {
             this.coordinator = coordinator;
@@ -198,6 +202,11 @@ public final class ReplicaServer {
         @Override
         public void respond(ReplicaStatus status, long detail, ReadResult result) {
             var _ = trySend(status, detail, result);
+        }
+
+        @Override
+        public void recordSummary(PartitionSummary newSummary) {
+            summary = newSummary;
         }
 
         boolean trySend(ReplicaStatus status, long detail, ReadResult result) {
@@ -214,6 +223,8 @@ public final class ReplicaServer {
                     shard.cluster().getTimeService().getClusterClock().getReportedWallMicros(acceptsUncertainty));
             if (reportsIncarnation) {
                 message.writeLong(shard.convergence().getIncarnation());
+            } else if (summary != null) {
+                summary.writeTo(message);
             }
             boolean isSent = shard.transport().send(coordinator, type, message);
             message.clear();
@@ -255,6 +266,11 @@ public final class ReplicaServer {
                 shard.loop()
                         .schedule(MIN_RESEND_DELAY_NANOS + result.rows().length, () -> respond(status, detail, result));
             }
+        }
+
+        @Override
+        public void recordSummary(PartitionSummary summary) {
+            responder.recordSummary(summary);
         }
 
         private boolean isOverdue() {

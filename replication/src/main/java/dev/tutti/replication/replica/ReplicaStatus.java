@@ -29,7 +29,9 @@ public enum ReplicaStatus {
     /** The result is larger than the command's reservedBytes. The detail is its size. */
     EXCEEDS_RESERVATION("has a result for which no memory is reserved"),
     /** The detail is the highest ballot that the replica has promised. */
-    PREEMPTED("has promised a later conditional statement on the partition");
+    PREEMPTED("has promised a later conditional statement on the partition"),
+    /** Like OK, for a read that the replica answers with its summary alone; see {@link ReplicaRead#MAY_CONFIRM}. */
+    CONFIRMED("succeeded");
 
     private static final ReplicaStatus[] VALUES = values();
 

@@ -8,6 +8,7 @@ import dev.tutti.cql.RequestObserver.RequestKind;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.hints.HintCause;
+import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
@@ -224,6 +225,16 @@ final class NodeMetrics {
         addGauge("in_flight_requests", "Requests waiting for replicas", sumRequests(RequestStatistics::inFlightCount));
         addCounter("hedged_reads", "Reads sent to a further replica", sumRequests(RequestStatistics::hedgedReadCount));
         addCounter("read_repairs", "Replicas that a read repaired", sumRequests(RequestStatistics::repairedReadCount));
+        addCounters(
+                "read_confirmations",
+                "Reads from several replicas, by whether one confirmed the answer from memory",
+                List.of(ConfirmationOutcome.values()),
+                outcome -> createLabel("outcome", outcome),
+                outcome -> sumRequests(requests -> requests.confirmationCounts().getOrDefault(outcome, 0L)));
+        addCounter(
+                "read_sample_mismatches",
+                "Sampled reads whose replicas differed although repair considered them equal",
+                sumRequests(RequestStatistics::sampleMismatchCount));
         addGauge("hint_bytes", "Memory held by undelivered hints", sumRequests(RequestStatistics::hintBytes));
         addGauge("hints", "Partitions with undelivered hints", sumRequests(RequestStatistics::storedHintCount));
         addCounter("hints_delivered", "Hints delivered", sumRequests(RequestStatistics::deliveredHintCount));

@@ -5,6 +5,7 @@ import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResultBuilder;
@@ -16,6 +17,7 @@ import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.data.Shards;
 import dev.tutti.core.data.Tokens;
 import dev.tutti.replication.convergence.Convergence;
+import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.convergence.ReadReadiness;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.simulator.model.Atom;
@@ -122,6 +124,58 @@ public final class ReplicaInspector {
     }
 
     /**
+     * Throws {@link AssertionError} unless each readable replica's summary bounds its atoms, and any two replicas whose
+     * summaries prove them equal have the same live atoms. This holds at every moment, under faults too.
+     */
+    public void requireSoundSummaries() {
+        for (PartitionKey key : rowsByKeyAndNodeId.keySet()) {
+            SortedMap<Integer, PartitionSummary> summaries = summarizeReadableReplicas(key);
+            summaries.forEach((nodeId, summary) -> {
+                byte[] rows = getRows(key, nodeId);
+                if (rows.length > 0 && new Mutation(key, rows).computeTimes().maxHlcTime() > summary.maxHlcTime()) {
+                    throw new AssertionError(
+                            "a summary is below an atom: %s at nodeId=%d has %s".formatted(key, nodeId, summary));
+                }
+                summaries.headMap(nodeId).forEach((otherId, other) -> {
+                    if (summary.provesEquality(other)
+                            && !getLiveAtoms(key, nodeId).equals(getLiveAtoms(key, otherId))) {
+                        throw new AssertionError(
+                                "summaries prove differing copies equal: %s has%n%s and %s at nodeId=%d, but%n%s and %s at nodeId=%d"
+                                        .formatted(
+                                                key,
+                                                getLiveAtoms(key, nodeId),
+                                                summary,
+                                                nodeId,
+                                                getLiveAtoms(key, otherId),
+                                                other,
+                                                otherId));
+                    }
+                });
+            });
+        }
+    }
+
+    private SortedMap<Integer, PartitionSummary> summarizeReadableReplicas(PartitionKey key) {
+        int keyspaceId = getTable(key).keyspaceId();
+        int range = Tokens.getRange(key.token(), metadata.getRangeCount());
+        var summariesByNodeId = new TreeMap<Integer, PartitionSummary>();
+        for (SimulatedNode node : nodes) {
+            Convergence convergence = getConvergence(node, range);
+            if (convergence.getEligibility().canRead(keyspaceId, range)) {
+                summariesByNodeId.put(
+                        node.getNodeId(), convergence.getSummarizer().summarizePartition(keyspaceId, range, key));
+            }
+        }
+        return summariesByNodeId;
+    }
+
+    private static Convergence getConvergence(SimulatedNode node, int range) {
+        return node.getDataNode()
+                .getShard(Shards.getShard(range, node.getShardCount()))
+                .convergence();
+    }
+
+    /**
      * Records what every possible read at ONE and QUORUM would return now, for the history's check. A client's read
      * tries only one set of replicas, and repairs it.
      */
@@ -184,9 +238,7 @@ public final class ReplicaInspector {
         int range = Tokens.getRange(key.token(), metadata.getRangeCount());
         var watermarksByNodeId = new TreeMap<Integer, Long>();
         for (SimulatedNode node : nodes) {
-            Convergence convergence = node.getDataNode()
-                    .getShard(Shards.getShard(range, node.getShardCount()))
-                    .convergence();
+            Convergence convergence = getConvergence(node, range);
             if (getReplicas(key).isMember(node.getNodeId())
                     && convergence.getEligibility().getReadReadiness(keyspaceId, range) == ReadReadiness.READY) {
                 watermarksByNodeId.put(node.getNodeId(), convergence.getRangeWatermark(keyspaceId, range));

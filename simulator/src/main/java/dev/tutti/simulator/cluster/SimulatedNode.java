@@ -286,6 +286,11 @@ public final class SimulatedNode implements StartupListener {
     }
 
     private void handleExit() {
+        for (int shard = 0;
+                dataNode != null && shard < dataNode.getDataServices().size();
+                shard++) {
+            cluster.getHistory().recordConfirmations(dataNode.getRequestStatistics(shard));
+        }
         dataNode = null;
         relocatingCluster = null;
         seedClient = null;

@@ -3,7 +3,9 @@ package dev.tutti.simulator.model;
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.simulator.model.Operation.Span;
 import dev.tutti.testkit.simulation.Simulation;
 import java.util.ArrayList;
@@ -21,15 +23,17 @@ import java.util.function.Supplier;
 public final class History {
     private static final long NEVER = Long.MAX_VALUE;
 
-    public record Counts(long acknowledgedWrites, long refusedWrites, long unknownWrites, long checkedReads) {
-        public static final Counts ZERO = new Counts(0, 0, 0, 0);
+    public record Counts(
+            long acknowledgedWrites, long refusedWrites, long unknownWrites, long checkedReads, long confirmedReads) {
+        public static final Counts ZERO = new Counts(0, 0, 0, 0, 0);
 
         public Counts add(Counts other) {
             return new Counts(
                     acknowledgedWrites + other.acknowledgedWrites,
                     refusedWrites + other.refusedWrites,
                     unknownWrites + other.unknownWrites,
-                    checkedReads + other.checkedReads);
+                    checkedReads + other.checkedReads,
+                    confirmedReads + other.confirmedReads);
         }
     }
 
@@ -51,6 +55,8 @@ public final class History {
     private int pendingHandoverCount;
     private long nextIndex;
     private long quorumErrorCount;
+    private long confirmedReadCount;
+    private long sampleMismatchCount;
 
     public History(Simulation simulation) {
         this.simulation = simulation;
@@ -120,24 +126,33 @@ public final class History {
         return quorumErrorCount;
     }
 
+    /** Records the final counters of a coordinator. */
+    public void recordConfirmations(RequestStatistics statistics) {
+        confirmedReadCount += statistics.confirmationCounts().getOrDefault(ConfirmationOutcome.CONFIRMED, 0L);
+        sampleMismatchCount += statistics.sampleMismatchCount();
+    }
+
     public Counts countOperations() {
         return operationsByKey.values().stream()
                 .flatMap(List::stream)
                 .map(operation -> switch (operation) {
-                    case Operation.Read _ -> new Counts(0, 0, 0, 1);
+                    case Operation.Read _ -> new Counts(0, 0, 0, 1, 0);
                     case Operation.Write write ->
                         switch (write.outcome()) {
-                            case ACKNOWLEDGED -> new Counts(1, 0, 0, 0);
-                            case REFUSED -> new Counts(0, 1, 0, 0);
-                            case UNKNOWN -> new Counts(0, 0, 1, 0);
+                            case ACKNOWLEDGED -> new Counts(1, 0, 0, 0, 0);
+                            case REFUSED -> new Counts(0, 1, 0, 0, 0);
+                            case UNKNOWN -> new Counts(0, 0, 1, 0, 0);
                         };
                 })
-                .reduce(Counts.ZERO, Counts::add);
+                .reduce(new Counts(0, 0, 0, 0, confirmedReadCount), Counts::add);
     }
 
     /** Throws {@link AssertionError} for the first read that breaks a promise. All writes must have ended. */
     public void check() {
         operationsByKey.values().forEach(operations -> new PartitionChecker(this, operations).check());
+        if (sampleMismatchCount > 0) {
+            throw new AssertionError("a sampled read reported differing replicas: " + sampleMismatchCount + " times");
+        }
     }
 
     boolean isDroppedBefore(int tableId, int column, long index) {

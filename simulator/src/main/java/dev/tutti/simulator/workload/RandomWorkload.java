@@ -19,11 +19,16 @@ import java.util.stream.IntStream;
 
 /**
  * Sends bursts of random requests to random serving nodes, whether or not earlier ones have returned. A few keys are
- * far busier than the rest, and the requests of a burst race on one key.
+ * far busier than the rest, and the requests of a burst race on one key. Further, cold keys are read often and written
+ * only every few seconds, so that replicas confirm their reads from memory.
  */
 public final class RandomWorkload {
     private static final int MAX_BURST_SIZE = 5;
     private static final long MAX_BURST_NANOS = 20_000_000;
+
+    private static final int COLD_KEY_COUNT = 8;
+    private static final long MEAN_COLD_INTERVAL_NANOS = 30_000_000;
+    private static final double COLD_WRITE_PROBABILITY = 0.08;
 
     private record ClientKey(SimulatedNode node, int shard) {}
 
@@ -53,7 +58,7 @@ public final class RandomWorkload {
     }
 
     public List<PartitionKey> listKeys(int tableId) {
-        return IntStream.range(0, keyCount)
+        return IntStream.range(0, keyCount + COLD_KEY_COUNT)
                 .mapToObj(keyIndex -> createKey(tableId, keyIndex))
                 .toList();
     }
@@ -61,6 +66,7 @@ public final class RandomWorkload {
     public void start() {
         isRunning = true;
         sendBurst();
+        sendColdRequest();
     }
 
     public void stop() {
@@ -91,12 +97,24 @@ public final class RandomWorkload {
                     .schedule(
                             random.nextLong(MAX_BURST_NANOS),
                             () -> cluster.drawNode(node -> isRunning && node.isServing())
-                                    .ifPresent(node -> sendRequest(node, table, keyIndex)));
+                                    .ifPresent(node -> sendRequest(node, table, keyIndex, writeProbability)));
         }
         cluster.getSimulation().schedule((long) (random.nextExponential() * meanBurstIntervalNanos), this::sendBurst);
     }
 
-    private void sendRequest(SimulatedNode node, String tableName, int keyIndex) {
+    private void sendColdRequest() {
+        if (!isRunning) {
+            return;
+        }
+        int keyIndex = keyCount + random.nextInt(COLD_KEY_COUNT);
+        cluster.drawNode(SimulatedNode::isServing)
+                .ifPresent(node ->
+                        sendRequest(node, SimulatedCluster.TABLES.getFirst(), keyIndex, COLD_WRITE_PROBABILITY));
+        cluster.getSimulation()
+                .schedule((long) (random.nextExponential() * MEAN_COLD_INTERVAL_NANOS), this::sendColdRequest);
+    }
+
+    private void sendRequest(SimulatedNode node, String tableName, int keyIndex, double keyWriteProbability) {
         TableMetadata table = node.getMetadata().getTable(SimulatedCluster.KEYSPACE, tableName);
         if (table == null) {
             return;
@@ -105,7 +123,7 @@ public final class RandomWorkload {
         PartitionKey key = createKey(table.id(), keyIndex);
         CompletableFuture<?> response = isCutOffBeforeHandover(node)
                 ? connect(node).write(key, ConsistencyLevel.ONE, mutations::generateAtoms)
-                : sendRequest(connect(node), key);
+                : sendRequest(connect(node), key, keyWriteProbability);
         var _ = response.whenComplete((_, failure) -> {
             pendingCount--;
             if (failure != null) {
@@ -121,13 +139,13 @@ public final class RandomWorkload {
         return cluster.getHistory().hasPendingHandover() && node.isLeaving();
     }
 
-    private CompletableFuture<?> sendRequest(Client client, PartitionKey key) {
+    private CompletableFuture<?> sendRequest(Client client, PartitionKey key, double keyWriteProbability) {
         ConsistencyLevel[] levels = ConsistencyLevel.values();
         ConsistencyLevel consistency = random.nextDouble() < quorumProbability
                 ? ConsistencyLevel.QUORUM
                 : levels[random.nextInt(levels.length)];
         int kind = random.nextInt(100);
-        if (random.nextDouble() < writeProbability) {
+        if (random.nextDouble() < keyWriteProbability) {
             return client.write(key, consistency, mutations::generateAtoms);
         }
         if (kind < 50) {

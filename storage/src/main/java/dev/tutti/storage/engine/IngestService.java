@@ -20,7 +20,6 @@ import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.IncomingFile;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.SortedFile;
-import dev.tutti.storage.read.PartitionCache;
 import dev.tutti.storage.task.StorageTasks;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -40,26 +40,29 @@ final class IngestService {
     private final StorageTasks tasks;
     private final FileCatalog catalog;
     private final FileStore store;
-    private final PartitionCache cache;
+    private final Consumer<BitSet> contentListener;
     private final StorageSettings settings;
     private final int rangeCount;
     private final Supplier<CompletableFuture<Void>> commitBarrier;
     private final Runnable commitListener;
     private final List<StagedRun> openIngests = new ArrayList<>();
 
-    /** @param commitBarrier completes once a commit may proceed */
+    /**
+     * @param contentListener runs with the ranges whose content a commit changes, in the task that changes it
+     * @param commitBarrier completes once a commit may proceed
+     */
     IngestService(
             StorageTasks tasks,
             FileCatalog catalog,
             FileStore store,
-            PartitionCache cache,
+            Consumer<BitSet> contentListener,
             StorageSettings settings,
             Supplier<CompletableFuture<Void>> commitBarrier,
             Runnable commitListener) {
         this.tasks = tasks;
         this.catalog = catalog;
         this.store = store;
-        this.cache = cache;
+        this.contentListener = contentListener;
         this.settings = settings;
         rangeCount = settings.rangeCount();
         this.commitBarrier = commitBarrier;
@@ -193,7 +196,7 @@ final class IngestService {
                         var changedRanges = new BitSet();
                         files.forEach(file -> changedRanges.or(file.getRanges()));
                         changedRanges.and(ranges);
-                        cache.invalidate(changedRanges);
+                        contentListener.accept(changedRanges);
                         openIngests.remove(this);
                         commitListener.run();
                     });

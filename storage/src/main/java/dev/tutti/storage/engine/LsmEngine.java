@@ -72,6 +72,7 @@ public final class LsmEngine implements StorageEngine {
     private final DamageTracker damage;
     private final UnreadableFiles unreadableFiles;
     private final ReadService reads;
+    private final MaxHlcTimeTable maxHlcTimes;
     private final ScanService scans;
     private final ExportService exports;
     private final WriteService writes;
@@ -116,11 +117,16 @@ public final class LsmEngine implements StorageEngine {
         reads = new ReadService(tasks, catalog, damage, store, settings);
         scans = new ScanService(tasks, catalog, damage, settings);
         exports = new ExportService(catalog, damage, scans, settings);
+        maxHlcTimes = new MaxHlcTimeTable(
+                settings.getMaxHlcTimeTableBytes(),
+                rangeCount,
+                recovered.memtable().getMaxHlcTime());
+        maxHlcTimes.recordFiles(catalog.getView().files().listAll(), KeySelection.createAllRanges(rangeCount));
         writes = new WriteService(
-                tasks, nodeLog, catalog, reads.getCache(), scans, settings, recovered, this::getPlanner);
+                tasks, nodeLog, catalog, reads.getCache(), maxHlcTimes, scans, settings, recovered, this::getPlanner);
         log = writes.getLog();
         ingests = new IngestService(
-                tasks, catalog, store, reads.getCache(), settings, this::awaitIngestTurn, this::onFilesAdded);
+                tasks, catalog, store, this::onAtomsAdded, settings, this::awaitIngestTurn, this::onFilesAdded);
         compactor = new Compactor(
                 tasks, catalog, damage, store, settings, space, this::getRangesWithHiddenAtoms, log::awaitDurable);
         planner = new CompactionPlanner(
@@ -164,6 +170,12 @@ public final class LsmEngine implements StorageEngine {
     /** An earlier discard must not hide the ingest, and transfers must not outrun compaction. */
     private CompletableFuture<Void> awaitIngestTurn() {
         return writes.awaitDiscards().thenCompose(_ -> planner.awaitIngestCapacity());
+    }
+
+    /** Runs in the task in which files show atoms in ranges that did not pass through the log. */
+    private void onAtomsAdded(BitSet ranges) {
+        reads.getCache().invalidate(ranges);
+        maxHlcTimes.recordFiles(catalog.getView().files().listAll(), ranges);
     }
 
     private void onFilesAdded() {
@@ -298,6 +310,13 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public void prefetch(List<PartitionKey> keys) {
         reads.getCache().prefetchRows(keys);
+        maxHlcTimes.prefetch(keys);
+    }
+
+    @Override
+    public long getMaxHlcTime(PartitionKey key) {
+        boolean isReadable = !tasks.isStopped() && damage.checkToken(key.token()) == null;
+        return isReadable ? maxHlcTimes.getMaxHlcTime(key) : Long.MAX_VALUE;
     }
 
     @Override
@@ -405,8 +424,8 @@ public final class LsmEngine implements StorageEngine {
     @Override
     public CompletableFuture<?> recoverDamagedBlocks() {
         return unreadableFiles
-                .reopenFiles(reads.getCache()::invalidate)
-                .thenCompose(_ -> damage.recoverBlocks(tasks, reads.getCache()::invalidate));
+                .reopenFiles(this::onAtomsAdded)
+                .thenCompose(_ -> damage.recoverBlocks(tasks, this::onAtomsAdded));
     }
 
     @Override

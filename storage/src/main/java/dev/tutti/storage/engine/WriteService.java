@@ -60,6 +60,7 @@ final class WriteService implements ShardLog.Applier {
     private final FileCatalog catalog;
     private final FileStore store;
     private final PartitionCache cache;
+    private final MaxHlcTimeTable maxHlcTimes;
     private final ScanService scans;
     private final StorageSettings settings;
 
@@ -84,6 +85,7 @@ final class WriteService implements ShardLog.Applier {
             NodeLog nodeLog,
             FileCatalog catalog,
             PartitionCache cache,
+            MaxHlcTimeTable maxHlcTimes,
             ScanService scans,
             StorageSettings settings,
             ShardRecovery.Result recovered,
@@ -92,6 +94,7 @@ final class WriteService implements ShardLog.Applier {
         this.tasks = tasks;
         this.catalog = catalog;
         this.cache = cache;
+        this.maxHlcTimes = maxHlcTimes;
         this.scans = scans;
         this.settings = settings;
 
@@ -120,6 +123,7 @@ final class WriteService implements ShardLog.Applier {
             }
         }
         cache.prefetchRows(keys);
+        maxHlcTimes.prefetch(keys);
         prefetchSink += memtable.prefetch(keys);
     }
 
@@ -127,7 +131,7 @@ final class WriteService implements ShardLog.Applier {
     public void apply(LogRecord record) {
         switch (record) {
             case LogRecord.Write(Mutation mutation) -> {
-                memtable.apply(mutation);
+                maxHlcTimes.recordWrite(mutation.key(), memtable.apply(mutation));
                 cache.apply(mutation);
             }
             case LogRecord.PutState change -> change.applyTo(state);

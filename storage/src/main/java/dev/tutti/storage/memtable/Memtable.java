@@ -40,6 +40,7 @@ public final class Memtable {
 
     private long grownBytes;
     private int maxValueBytes;
+    private long maxAppliedHlcTime = Long.MIN_VALUE;
 
     public Memtable(StorageSettings settings) {
         tablesByRange = new AtomicReferenceArray<>(settings.rangeCount());
@@ -47,20 +48,23 @@ public final class Memtable {
                 () -> new RowTreeEditor(settings.blockBytes() / LEAVES_PER_BLOCK, settings.getMinFragmentBytes()));
     }
 
-    public void apply(Mutation mutation) {
+    /** Returns the greatest HLC time of the mutation's atoms. */
+    public long apply(Mutation mutation) {
         PartitionKey key = mutation.key();
         byte[] rows = mutation.rows();
         if (rows.length == 0) {
-            return;
+            return Long.MIN_VALUE;
         }
         RowTreeEditor editor = editors.get();
         long previousGrownBytes = editor.getGrownBytes();
-        addRows(key, rows, editor);
+        long maxHlcTime = recordTimes(key.tableId(), rows);
+        addRows(key, rows, maxHlcTime, editor);
         grownBytes += editor.getGrownBytes() - previousGrownBytes;
+        maxAppliedHlcTime = Math.max(maxAppliedHlcTime, maxHlcTime);
+        return maxHlcTime;
     }
 
-    private void addRows(PartitionKey key, byte[] rows, RowTreeEditor editor) {
-        long maxHlcTime = recordTimes(key.tableId(), rows);
+    private void addRows(PartitionKey key, byte[] rows, long maxHlcTime, RowTreeEditor editor) {
         int range = Tokens.getRange(key.token(), tablesByRange.length());
         PartitionTable table = getTable(range);
         int slot = table == null ? -1 : table.findSlot(key);
@@ -113,6 +117,11 @@ public final class Memtable {
             }
         }
         return maxHlcTime;
+    }
+
+    /** Returns the greatest HLC time written, or {@link Long#MIN_VALUE}. */
+    public long getMaxHlcTime() {
+        return maxAppliedHlcTime;
     }
 
     /** Returns the least timestamp written to the table, or {@link Long#MAX_VALUE}. */

@@ -523,6 +523,13 @@ public final class RangeReplica {
         return !links.isEmpty();
     }
 
+    /** See {@link ReplicaLink#requirePullOncePerStall}. */
+    public void requirePullsOncePerStall(long thresholdMicros) {
+        for (int index = 0; index < links.size(); index++) {
+            links.get(index).requirePullOncePerStall(thresholdMicros);
+        }
+    }
+
     /** Makes purging wait until the watermark has passed HLC time. */
     public void raisePurgeFence(long hlcTime) {
         columns.raise(PURGE_FENCE_HLC_TIME, row, hlcTime);

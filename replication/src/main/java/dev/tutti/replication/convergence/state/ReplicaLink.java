@@ -34,6 +34,10 @@ public final class ReplicaLink {
     private long totalOffset;
 
     private long pulledImportToken = NO_TOKEN;
+
+    /** The pair watermark that the last completed pull reached. */
+    private long pulledHlcTime = Convergence.NO_WATERMARK;
+
     private long importToken;
 
     /** Whether importToken is that of an earlier start. */
@@ -157,6 +161,18 @@ public final class ReplicaLink {
 
     public void setPulledImportToken(long token) {
         pulledImportToken = token;
+        pulledHlcTime = syncedHlcTime;
+    }
+
+    /**
+     * Requires one pull after the pair watermark has left completeHlcTime behind by thresholdMicros. It renews the pulled
+     * import token, without which reads cannot rely on the pair watermark.
+     */
+    public void requirePullOncePerStall(long thresholdMicros) {
+        long stallHlcTime = replica.getCompleteHlcTime() + thresholdMicros;
+        if (syncedHlcTime > stallHlcTime && pulledHlcTime <= stallHlcTime) {
+            requirePull();
+        }
     }
 
     /** Changes whenever this replica imports from a third one, which can add atoms below the peer's pair watermark. */

@@ -1,6 +1,7 @@
 package dev.tutti.replication.request.attempt;
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.Endpoint;
@@ -37,6 +38,9 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
 
     /** Handles the response of an awaited replica, which stays awaited until this records its outcome. */
     protected abstract void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result);
+
+    /** Reads what the attempt has asked a remote replica to append to its response, before that is handled. */
+    protected void readTrailer(int slot, ByteReader trailer) {}
 
     /** Called while the attempt is slow: first at the hedge delay, then once more as overdue. */
     protected void hedge(boolean isOverdue) {}

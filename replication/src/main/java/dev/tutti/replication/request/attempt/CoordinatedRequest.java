@@ -89,9 +89,6 @@ public abstract class CoordinatedRequest<T> {
         return MAX_ATTEMPT_COUNT;
     }
 
-    /** Records the incarnation with which a replica's response ends, if the request has asked for it. */
-    protected void recordIncarnation(int slot, long incarnation) {}
-
     protected final boolean hasPassedClockCheck() {
         return hasPassedClockCheck;
     }

@@ -88,9 +88,7 @@ public final class CoordinatorContext {
             if (pauseGuard.isClockBehind(attempt.request.wallOriginMicros, peerMinWallMicros)) {
                 attempt.failForUntrustedClock();
             }
-            if (payload.hasRemaining()) {
-                attempt.request.recordIncarnation(slot, payload.readLong());
-            }
+            attempt.readTrailer(slot, payload);
             attempt.receive(slot, status, detail, result);
         }
     }

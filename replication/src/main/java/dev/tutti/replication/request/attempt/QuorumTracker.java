@@ -12,6 +12,8 @@ import dev.tutti.cluster.metadata.QuorumPolicy;
  *  ▲                         │    └─── recordFailure ──► failed
  *  └──── recordRetryable ────┘
  * </pre>
+ *
+ * <p>After {@link #recordConditional}, a replica is no longer awaited, but keeps those three transitions.
  */
 public class QuorumTracker {
     protected enum Status {
@@ -30,6 +32,7 @@ public class QuorumTracker {
     private int awaitedMask;
     private int succeededMask;
     private int failedMask;
+    private int conditionalMask;
 
     /** The awaited replicas for which others are asked too. */
     private int slowMask;
@@ -47,12 +50,17 @@ public class QuorumTracker {
         if (getCandidateMask() != 0) {
             return Status.NEEDS_REQUEST;
         }
-        return policy.isQuorum(succeededMask | awaitedMask) ? Status.WAITING : Status.FAILED;
+        return policy.isQuorum(succeededMask | conditionalMask | awaitedMask) ? Status.WAITING : Status.FAILED;
     }
 
     /** Returns the idle replicas that would help to complete a quorum without the slow ones. */
     protected final int getCandidateMask() {
-        return policy.getUsefulMask(succeededMask | (awaitedMask & ~slowMask)) & getIdleMask();
+        return policy.getUsefulMask(getExpectedMask()) & getIdleMask();
+    }
+
+    /** Returns the replicas that have succeeded, or that are relied on to succeed. */
+    protected final int getExpectedMask() {
+        return succeededMask | conditionalMask | (awaitedMask & ~slowMask);
     }
 
     /** Awaits the idle replicas in mask. */
@@ -80,9 +88,16 @@ public class QuorumTracker {
         stopAwaiting(slot);
     }
 
-    /** Returns the bit of slot if it was awaited, or else 0. */
+    /** Records a response that can count only together with that of another replica. */
+    protected final void recordConditional(int slot) {
+        int slotBit = stopAwaiting(slot);
+        conditionalMask |= slotBit;
+    }
+
+    /** Returns the bit of slot if it was awaited or conditional, or else 0. */
     private int stopAwaiting(int slot) {
-        int slotBit = awaitedMask & (1 << slot);
+        int slotBit = (awaitedMask | conditionalMask) & (1 << slot);
+        conditionalMask &= ~slotBit;
         awaitedMask &= ~slotBit;
         slowMask &= ~slotBit;
         return slotBit;
@@ -90,11 +105,15 @@ public class QuorumTracker {
 
     /** The result also has the bits above the last slot. */
     protected final int getIdleMask() {
-        return ~(awaitedMask | succeededMask | failedMask);
+        return ~(awaitedMask | conditionalMask | succeededMask | failedMask);
     }
 
     protected final int getAwaitedMask() {
         return awaitedMask;
+    }
+
+    protected final int getConditionalMask() {
+        return conditionalMask;
     }
 
     public final int getSucceededMask() {

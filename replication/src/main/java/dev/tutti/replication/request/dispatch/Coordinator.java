@@ -42,6 +42,8 @@ public record Coordinator(
         return new RequestStatistics(
                 reads.getHedgedReadCount(),
                 reads.getRepairedReadCount(),
+                reads.getConfirmationCounts(),
+                reads.getSampleMismatchCount(),
                 context.getInFlightCount(),
                 hints.getMissedCounts(),
                 hints.getStoredBytes(),

@@ -1,12 +1,14 @@
 package dev.tutti.replication.request.read;
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
+import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.memory.MemoryPool;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaStatus;
 import dev.tutti.replication.request.RequestFailure;
@@ -21,13 +23,15 @@ import org.jspecify.annotations.Nullable;
  * The first phase of a read: collects answers from enough replicas. Once one answer is known, further replicas get its
  * hash and send data only if theirs differs, so a healthy read moves no rows and a mismatch needs no second fetch.
  */
-final class FetchAttempt extends ReadAttempt {
+sealed class FetchAttempt extends ReadAttempt permits ConfirmingFetchAttempt {
     private static final int MAX_UNRESERVED_MERGE_BYTES = 4 << 20;
 
     /** Merging, filtering and subtracting the answers each take about their total size. */
     private static final int MERGE_COPY_COUNT = 3;
 
-    private final @Nullable ReadResult[] answers;
+    /** By slot. */
+    final @Nullable ReadResult[] answers;
+
     private @Nullable ReadResult firstAnswer;
     private boolean hasMismatch;
 
@@ -38,26 +42,39 @@ final class FetchAttempt extends ReadAttempt {
 
     @Override
     ReplicaRead createRead(int slot, int flags) {
-        flags |= read.getReplicaFlags();
-        return firstAnswer == null
-                ? new ReplicaRead(command, read.rangeScan, flags, 0, Bytes.EMPTY)
-                : new ReplicaRead(
-                        command,
-                        read.rangeScan,
-                        flags | ReplicaRead.HAS_EXPECTED_HASH,
-                        firstAnswer.computeHash(),
-                        Bytes.EMPTY);
+        return createRead(flags | read.getReplicaFlags(), null);
+    }
+
+    final ReplicaRead createRead(int flags, @Nullable PartitionSummary sourceSummary) {
+        return new ReplicaRead(
+                command,
+                read.rangeScan,
+                firstAnswer == null ? flags : flags | ReplicaRead.HAS_EXPECTED_HASH,
+                firstAnswer == null ? 0 : firstAnswer.computeHash(),
+                Bytes.EMPTY,
+                sourceSummary);
+    }
+
+    @Override
+    protected void readTrailer(int slot, ByteReader trailer) {
+        if (trailer.hasRemaining()) {
+            read.recordIncarnation(slot, trailer.readLong());
+        }
     }
 
     @Override
     void handleAnswer(int slot, ReplicaStatus status, ReadResult result) {
+        recordAnswer(slot, status, result);
+        handleSuccess(slot);
+    }
+
+    final void recordAnswer(int slot, ReplicaStatus status, ReadResult result) {
         if (firstAnswer == null) {
             firstAnswer = result;
         } else if (status != ReplicaStatus.SAME_HASH) {
             hasMismatch |= !result.hasSameContent(firstAnswer);
         }
         answers[slot] = status == ReplicaStatus.SAME_HASH ? firstAnswer : result;
-        handleSuccess(slot);
     }
 
     @Override

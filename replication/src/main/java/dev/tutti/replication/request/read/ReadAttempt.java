@@ -6,6 +6,7 @@ import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
+import dev.tutti.replication.convergence.PartitionSummary;
 import dev.tutti.replication.replica.ReplicaRead;
 import dev.tutti.replication.replica.ReplicaResponder;
 import dev.tutti.replication.replica.ReplicaStatus;
@@ -14,6 +15,7 @@ import dev.tutti.replication.request.attempt.Attempt;
 import dev.tutti.replication.request.attempt.AttemptTable;
 import dev.tutti.replication.request.routing.CoordinatorPeer;
 import dev.tutti.replication.request.routing.Route;
+import org.jspecify.annotations.Nullable;
 
 /** Asks as few replicas as the consistency level needs, best first, and replaces those that refuse or are slow. */
 abstract class ReadAttempt extends Attempt {
@@ -44,7 +46,7 @@ abstract class ReadAttempt extends Attempt {
     /** Returns what to ask a replica; flags holds those that this class requires. */
     abstract ReplicaRead createRead(int slot, int flags);
 
-    /** Handles a replica's answer, which is OK or SAME_HASH. */
+    /** Handles a replica's answer, which is OK, SAME_HASH or CONFIRMED. */
     abstract void handleAnswer(int slot, ReplicaStatus status, ReadResult result);
 
     /** Called once, after the attempt has ended with a quorum. */
@@ -55,6 +57,14 @@ abstract class ReadAttempt extends Attempt {
 
     /** Returns whether the attempt has taken care of the awaited slot, so that no read is sent to it. */
     boolean tryReplaceRead(int slot) {
+        return false;
+    }
+
+    /** Receives what a replica reports for {@link ReplicaRead#REPORTS_SUMMARY}, or null. */
+    void recordSummary(int slot, @Nullable PartitionSummary summary) {}
+
+    /** Makes the replicas idle whose conditional answers should wait no longer, and returns whether there were any. */
+    boolean releaseConditionalAnswers() {
         return false;
     }
 
@@ -70,7 +80,7 @@ abstract class ReadAttempt extends Attempt {
     @Override
     protected final void handleResponse(int slot, ReplicaStatus status, long detail, ReadResult result) {
         switch (status) {
-            case OK, SAME_HASH -> {
+            case OK, SAME_HASH, CONFIRMED -> {
                 if (read.rangeScan == null || detail > command.repairedHlcTime()) {
                     read.recordWatermark(route, detail);
                 }
@@ -110,6 +120,7 @@ abstract class ReadAttempt extends Attempt {
         } else {
             recordRefusal(slot, status);
         }
+        var _ = releaseConditionalAnswers();
         askReplicas(nowNanos);
     }
 
@@ -214,13 +225,21 @@ abstract class ReadAttempt extends Attempt {
     }
 
     /** A local read may outlast the attempt, and must not retain the other answers. */
-    private static ReplicaResponder createLocalResponder(AttemptTable attempts, long id) {
-        return (status, detail, result) -> {
+    private record LocalResponder(AttemptTable attempts, long id) implements ReplicaResponder {
+        @Override
+        public void recordSummary(PartitionSummary summary) {
+            if (attempts.get(id) instanceof ReadAttempt attempt) {
+                attempt.recordSummary(attempt.route.localSlot, summary);
+            }
+        }
+
+        @Override
+        public void respond(ReplicaStatus status, long detail, ReadResult result) {
             Attempt attempt = attempts.get(id);
             if (attempt != null) {
                 attempt.respond(status, detail, result);
             }
-        };
+        }
     }
 
     private void ask(int slot, long nowNanos) {
@@ -231,7 +250,7 @@ abstract class ReadAttempt extends Attempt {
         ReplicaRead replicaRead =
                 createRead(slot, (provisionalMask & (1 << slot)) == 0 ? 0 : ReplicaRead.ACCEPTS_PROVISIONAL);
         if (slot == route.localSlot) {
-            context.replica.read(route.fence, replicaRead, createLocalResponder(context.attempts, getId()));
+            context.replica.read(route.fence, replicaRead, new LocalResponder(context.attempts, getId()));
             return;
         }
         CoordinatorPeer peer = route.peers[slot];

@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.RangeScan;
 import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.RangeValues;
@@ -11,6 +12,7 @@ import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.convergence.Convergence;
 import dev.tutti.replication.replica.ReplicaRead;
+import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
@@ -115,8 +117,20 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         if (!mayHashAtoms) {
             visible = visible.withVisibility(visible.hiddenColumnIds(), visible.repairedHlcTime());
         }
-        new FetchAttempt(this, route, visible, aliveMask, nowNanos).start();
+        createFetch(route, visible, aliveMask, nowNanos).start();
         return null;
+    }
+
+    private FetchAttempt createFetch(Route route, ReadCommand visible, int aliveMask, long nowNanos) {
+        if (rangeScan == null
+                && route.getPolicy(consistency).getLimitingGroup(0).requiredCount() > 1) {
+            // A binding relies on the very atoms that each of its replicas returns.
+            if (binding == null && context.shard.metadata().get().isEnabled(ClusterFeature.READ_CONFIRMATIONS)) {
+                return new ConfirmingFetchAttempt(this, route, visible, aliveMask, nowNanos);
+            }
+            reads.recordOutcome(ConfirmationOutcome.INELIGIBLE);
+        }
+        return new FetchAttempt(this, route, visible, aliveMask, nowNanos);
     }
 
     /** Returns result to the client, once some peer's clock has confirmed the time by which its values expire. */
@@ -164,8 +178,7 @@ final class ReadRequest extends CoordinatedRequest<ReadResult> {
         return binding == null ? 0 : ReplicaRead.REPORTS_INCARNATION;
     }
 
-    @Override
-    protected void recordIncarnation(int slot, long incarnation) {
+    void recordIncarnation(int slot, long incarnation) {
         if (binding != null) {
             binding.recordIncarnation(slot, incarnation);
         }

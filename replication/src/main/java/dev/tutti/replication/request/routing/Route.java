@@ -36,6 +36,9 @@ public final class Route {
     /** Until when a replica's report holds that a watermark of this route stands still. */
     public long stallExpirySeconds;
 
+    /** The reads that must pass to make up for the confirmations that needed a second request. */
+    public int secondRequestDebt;
+
     private final int currentMask;
 
     /** By the ordinal of the consistency level. */

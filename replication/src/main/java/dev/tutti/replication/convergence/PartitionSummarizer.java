@@ -1,0 +1,69 @@
+package dev.tutti.replication.convergence;
+
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
+import dev.tutti.replication.convergence.state.ConvergenceContext;
+import dev.tutti.replication.convergence.state.RangeReplica;
+import dev.tutti.replication.convergence.state.ReplicaLink;
+import dev.tutti.replication.convergence.state.ReplicaTable;
+import java.util.Arrays;
+import java.util.List;
+
+/** Captures {@link PartitionSummary PartitionSummaries} from a shard's memory. Confined to the shard's event loop. */
+public final class PartitionSummarizer {
+    /** Rounds under writes are two ticks apart, and the replicas of a range run theirs at different moments. */
+    private static final int BOUND_SKEW_TICKS = 3;
+
+    private final ConvergenceContext context;
+    private final ReplicaTable table;
+    private final ClosedTimestampPublisher closedTimestampPublisher;
+    private final long stallThresholdMicros;
+    private final long boundSkewMicros;
+
+    PartitionSummarizer(
+            ConvergenceContext context, ReplicaTable table, ClosedTimestampPublisher closedTimestampPublisher) {
+        this.context = context;
+        this.table = table;
+        this.closedTimestampPublisher = closedTimestampPublisher;
+        stallThresholdMicros = context.settings().getStallThresholdMicros();
+        boundSkewMicros = BOUND_SKEW_TICKS * context.settings().getTickMicros();
+    }
+
+    /** Returns by how much the bounds of two healthy replicas differ at most while they take writes. */
+    public long getBoundSkewMicros() {
+        return boundSkewMicros;
+    }
+
+    /** Describes what a read of storage in the current task sees. The replica of the range must be readable. */
+    public PartitionSummary summarizePartition(int keyspaceId, int range, PartitionKey key) {
+        RangeReplica replica = table.getReplica(keyspaceId, range);
+        // An override counts a copy as complete although it may lack rows, which only an audit then restores.
+        if (replica == null
+                || replica.getReplicaSet().isMoving()
+                || context.cluster().hasAcceptedDataLoss()) {
+            return PartitionSummary.UNKNOWN;
+        }
+        long completeHlcTime = replica.getCompleteHlcTime();
+        boolean isStalled =
+                closedTimestampPublisher.getDurableClosedTimestamp() - completeHlcTime > stallThresholdMicros;
+        return new PartitionSummary(
+                context.storage().getMaxHlcTime(key),
+                completeHlcTime,
+                isStalled ? collectPairBounds(replica.getLinks(), completeHlcTime) : PartitionSummary.NO_PAIR_BOUNDS);
+    }
+
+    private static long[] collectPairBounds(List<ReplicaLink> links, long completeHlcTime) {
+        var pairBounds = new long[2 * links.size()];
+        int length = 0;
+        for (int index = 0; index < links.size(); index++) {
+            ReplicaLink link = links.get(index);
+            if (link.getSyncedHlcTime() > completeHlcTime
+                    && link.getImportToken() != ReplicaLink.NO_TOKEN
+                    && link.getPulledImportToken() != ReplicaLink.NO_TOKEN) {
+                pairBounds[length++] = link.getImportToken() + link.getPulledImportToken();
+                pairBounds[length++] = link.getSyncedHlcTime();
+            }
+        }
+        return length == pairBounds.length ? pairBounds : Arrays.copyOf(pairBounds, length);
+    }
+}
