@@ -14,6 +14,9 @@ public enum ClusterFeature {
     /** TRUNCATE, DROP, GRANT and ALTER are ordered by the client's timestamp. */
     STATEMENT_ORDERING(5),
 
+    /** A write request may end with the latest wall time at which the replica may store it. */
+    REPLICA_CLOCK_CHECKS(5),
+
     /** The metadata has a {@link dev.tutti.cluster.metadata.MemberHistory}, and a removal can accept data loss. */
     MEMBER_HISTORY(5),
     /** A column can be a list or a user-defined type that is not frozen. */

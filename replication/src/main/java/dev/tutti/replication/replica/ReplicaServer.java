@@ -2,6 +2,7 @@ package dev.tutti.replication.replica;
 
 import dev.tutti.cluster.metadata.ClusterMetadata;
 import dev.tutti.cluster.schema.CoordinatorTimestamps;
+import dev.tutti.cluster.time.ClusterClock;
 import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.bytes.ByteReader;
 import dev.tutti.core.bytes.ByteWriter;
@@ -26,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * Serves a {@link Replica} to remote coordinators. Confined to the shard's event loop.
  *
  * <pre>
- * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link Mutation} or {@link ReplicaRead}
+ * request   requestId (8 bytes), slot (1 byte), {@link Fence}, {@link ReplicaRead} or {@link Mutation},
+ *           for a write that needs a clock check the latest wall time at which it may be stored (8 bytes)
  * response  requestId, slot, {@link ReplicaStatus} (1 byte), detail (varint), {@link ReadResult},
  *           the trusted wall time or Long.MIN_VALUE (8 bytes),
  *           with {@link ReplicaRead#REPORTS_INCARNATION} the incarnation (8 bytes),
@@ -105,6 +107,9 @@ public final class ReplicaServer {
             responder.respond(ReplicaStatus.STORAGE_FAILED, 0);
             return;
         }
+        if (payload.hasRemaining() && !checkClock(payload.readLong(), responder)) {
+            return;
+        }
         Mutation.Times times = mutation.computeTimes();
         // The HLC time stands for the request's timestamp where USING TIMESTAMP has backdated the atoms.
         long requestMicros = Math.max(times.minTimestamp(), times.maxHlcTime());
@@ -115,6 +120,18 @@ public final class ReplicaServer {
         } else {
             replica.write(fence, mutation, times, responder);
         }
+    }
+
+    /** Responds and returns false unless this node's clock is certain, and shows at most maxWallMicros. */
+    private boolean checkClock(long maxWallMicros, RemoteResponder responder) {
+        ClusterClock clock = shard.cluster().getTimeService().getClusterClock();
+        long wallMicros = clock.getReportedWallMicros(/* acceptsUncertainty= */ false);
+        if (wallMicros != Long.MIN_VALUE && wallMicros <= maxWallMicros) {
+            return true;
+        }
+        boolean isTooLate = clock.getReportedWallMicros(/* acceptsUncertainty= */ true) > maxWallMicros;
+        responder.respond(ReplicaStatus.CLOCK_UNCONFIRMED, isTooLate ? 1 : 0);
+        return false;
     }
 
     private void handleRead(Endpoint sender, ByteReader payload) {

@@ -2,6 +2,7 @@ package dev.tutti.simulator.workload;
 
 import dev.tutti.cluster.time.RequestTime;
 import dev.tutti.cluster.time.TimeService;
+import dev.tutti.core.data.Atoms;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
@@ -52,6 +53,12 @@ public final class Client {
 
     /** A coordinator's clock may be this many times maxClockOffset ahead before it must refuse requests. */
     private static final int MAX_CLOCK_ERROR_FACTOR = 2;
+
+    /**
+     * A peer refutes a clock that is behind by this many times maxClockOffset: two that it allows, one of its own drift, and
+     * less than one of skew.
+     */
+    private static final int MAX_EXPIRY_LAG_FACTOR = 4;
 
     /** Results with a large value, or with many rows, exceed this. */
     private static final int INITIAL_RESERVED_BYTES = 1_000;
@@ -107,7 +114,12 @@ public final class Client {
                     Outcome outcome = failure == null
                             ? Outcome.ACKNOWLEDGED
                             : failure.isOutcomeUnknown() ? Outcome.UNKNOWN : Outcome.REFUSED;
-                    record(new Operation.Write(key, span.get(), atoms, outcome));
+                    boolean mustNotBeStored = hasEarlyExpiry(atoms, clockErrorMicros[0]);
+                    if (mustNotBeStored && outcome == Outcome.ACKNOWLEDGED) {
+                        throw new AssertionError("an expiry time from a clock that is behind was acknowledged: "
+                                + address + " had errorMicros=" + clockErrorMicros[0]);
+                    }
+                    record(new Operation.Write(key, span.get(), atoms, mustNotBeStored ? Outcome.REFUSED : outcome));
                     if (outcome == Outcome.ACKNOWLEDGED) {
                         requireBoundedClockError(clockErrorMicros[0]);
                     }
@@ -284,10 +296,17 @@ public final class Client {
                 });
     }
 
+    private boolean hasEarlyExpiry(List<Atom> atoms, long errorMicros) {
+        return errorMicros < -MAX_EXPIRY_LAG_FACTOR * getMaxOffsetMicros()
+                && atoms.stream().anyMatch(atom -> atom.expirySeconds() != Atoms.NO_EXPIRY);
+    }
+
+    private long getMaxOffsetMicros() {
+        return cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000;
+    }
+
     private void requireBoundedClockError(long errorMicros) {
-        long maxOffsetMicros =
-                cluster.getLayout().settings().cluster().maxClockOffset().toNanos() / 1_000;
-        if (errorMicros > MAX_CLOCK_ERROR_FACTOR * maxOffsetMicros) {
+        if (errorMicros > MAX_CLOCK_ERROR_FACTOR * getMaxOffsetMicros()) {
             throw new AssertionError(
                     "a wrong clock served a request: " + address + " was " + errorMicros + " µs ahead");
         }

@@ -112,7 +112,7 @@ public abstract class Attempt extends QuorumTracker implements ReplicaResponder 
         });
     }
 
-    final void failForUntrustedClock() {
+    protected void failForUntrustedClock() {
         if (isActive) {
             request.fail(request.describeUntrustedClock());
         }

@@ -128,7 +128,16 @@ public final class PauseGuard {
 
     /** Returns whether a peer's reported time, which is Long.MIN_VALUE if it has none, refutes wallOriginMicros. */
     public boolean isClockBehind(long wallOriginMicros, long peerMinWallMicros) {
-        return peerMinWallMicros > wallOriginMicros + getMonotonicMicros() + maxLagMicros;
+        return peerMinWallMicros > computeMaxPeerWallMicros(wallOriginMicros);
+    }
+
+    /** Returns the latest time that a peer can report now without refuting wallOriginMicros. */
+    public long computeMaxPeerWallMicros(long wallOriginMicros) {
+        return wallOriginMicros + getMonotonicMicros() + maxLagMicros;
+    }
+
+    public boolean isCutOff() {
+        return isCutOff;
     }
 
     /** An admitted node does not count: it has no ranges, and may not answer yet. */

@@ -1,5 +1,6 @@
 package dev.tutti.replication.request.write;
 
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.runtime.MessageType;
@@ -14,42 +15,50 @@ import dev.tutti.replication.request.routing.Route;
  * Sends a mutation with an HLC time to all live replicas. It outlives its request to leave hints for those that miss
  * it.
  */
-final class WriteAttempt extends Attempt {
+sealed class WriteAttempt extends Attempt permits ClockCheckedWriteAttempt {
     private static final int LATE_HEDGE_DELAYS = 2;
 
-    private final WriteRequest write;
+    final WriteRequest write;
+
     private final Mutation mutation;
+    private final Mutation.Times times;
 
     // The replicas that missed the write for a reason that a hint can overcome.
     private int unreachableMask;
     private int overloadedMask;
 
-    private long hlcTime;
     private long quorumNanos;
 
-    WriteAttempt(WriteRequest write, Route route, Mutation mutation, long nowNanos) {
+    WriteAttempt(WriteRequest write, Route route, Mutation mutation, Mutation.Times times, long nowNanos) {
         super(write, route, route.getPolicy(write.consistency), 0, nowNanos);
         this.write = write;
         this.mutation = mutation;
+        this.times = times;
     }
 
-    void start(Mutation.Times times, int aliveMask) {
+    final void start(int aliveMask) {
         activate();
-        hlcTime = times.maxHlcTime();
         write.writes.inFlightBytes += mutation.rows().length;
         recordRequest(route.allMask);
         for (int slot = 0; slot < route.peers.length && isActive(); slot++) {
-            if (slot == route.localSlot) {
-                context.replica.write(route.fence, mutation, times, this);
-            } else if ((aliveMask & (1 << slot)) == 0 || !send(slot)) {
+            if ((aliveMask & (1 << slot)) == 0 || !trySend(slot)) {
                 receive(slot, ReplicaStatus.UNREACHABLE, 0, ReadResult.EMPTY);
             }
         }
     }
 
-    private boolean send(int slot) {
-        mutation.writeTo(beginMessage(slot));
+    /** Returns false if the replica is unreachable. */
+    boolean trySend(int slot) {
+        if (slot == route.localSlot) {
+            context.replica.write(route.fence, mutation, times, this);
+            return true;
+        }
+        writeRequest(beginMessage(slot));
         return sendMessage(slot, MessageType.WRITE_REQUEST);
+    }
+
+    void writeRequest(ByteWriter message) {
+        mutation.writeTo(message);
     }
 
     @Override
@@ -114,7 +123,7 @@ final class WriteAttempt extends Attempt {
     private void addHints(int missedMask, HintCause cause) {
         for (int mask = missedMask; mask != 0; mask &= mask - 1) {
             CoordinatorPeer peer = route.getFirstPeer(mask);
-            peer.recordMissedWrite(hlcTime);
+            peer.recordMissedWrite(times.maxHlcTime());
             write.writes.hints.add(peer.endpoint, mutation, cause);
         }
     }

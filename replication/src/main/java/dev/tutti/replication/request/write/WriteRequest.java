@@ -4,6 +4,7 @@ import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRU
 
 import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
+import dev.tutti.cluster.version.ClusterFeature;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.replication.request.ClockDependency;
@@ -22,6 +23,10 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
 
     private final Mutation mutation;
     private final ClockDependency clockDependency;
+
+    /** Whether storing the mutation does harm if its time is too early. An expiry time would erase the cell's previous value. */
+    private final boolean needsCurrentTime;
+
     private boolean wasSent;
 
     WriteRequest(
@@ -35,6 +40,7 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
         this.clockDependency = clockDependency;
         this.writes = writes;
         this.mutation = mutation;
+        needsCurrentTime = clockDependency == ClockDependency.VALUE || mutation.hasExpiringAtom();
     }
 
     @Override
@@ -66,8 +72,11 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
                     "timestamp " + times.minTimestamp() + " is older than the grace period of table " + table.name()
                             + ". " + table.gracePolicy().explainRefusal(hlcTime));
         }
+        WriteAttempt attempt = needsCurrentTime && !hasPassedClockCheck() && route.remoteMask != 0
+                ? new ClockCheckedWriteAttempt(this, route, timedMutation, times, !wasSent, nowNanos)
+                : new WriteAttempt(this, route, timedMutation, times, nowNanos);
         wasSent = true;
-        new WriteAttempt(this, route, timedMutation, nowNanos).start(times, aliveMask);
+        attempt.start(aliveMask);
         return null;
     }
 
@@ -90,16 +99,24 @@ final class WriteRequest extends CoordinatedRequest<WriteAcknowledgement> {
     }
 
     /**
-     * An expiry that is too early would erase the cell's previous value even if the write then fails. A timestamp needs the
-     * check only if no remote replica's response has to bring a time.
+     * Remote replicas check the time themselves, unless none has to answer. A node that counts as cut off asks first too, so
+     * that its refusal can say that nothing was sent.
      */
     @Override
     protected boolean needsClockCheck(Route route) {
-        return clockDependency == ClockDependency.VALUE
-                || (clockDependency == ClockDependency.TIMESTAMP
-                        && route.localSlot != Route.NO_SLOT
-                        && route.getPolicy(consistency).isQuorum(1 << route.localSlot))
-                || mutation.hasExpiringAtom();
+        if (!needsCurrentTime && clockDependency == ClockDependency.NONE) {
+            return false;
+        }
+        if (route.localSlot != Route.NO_SLOT && route.getPolicy(consistency).isQuorum(1 << route.localSlot)) {
+            return true;
+        }
+        return needsCurrentTime
+                && (context.pauseGuard.isCutOff()
+                        || !context.shard.metadata().get().isEnabled(ClusterFeature.REPLICA_CLOCK_CHECKS));
+    }
+
+    long getWallOriginMicros() {
+        return wallOriginMicros;
     }
 
     @Override

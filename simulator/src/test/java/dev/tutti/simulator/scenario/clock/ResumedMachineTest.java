@@ -18,6 +18,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -156,12 +157,14 @@ class ResumedMachineTest {
         requireRefusalWithoutErasure(CompletableFuture.completedFuture(response));
     }
 
-    @Test
-    void namesTimeoutOfTtlWriteThatGetsNoPeerTime() {
+    /** At QUORUM the write is sent at once, and times out like any other. */
+    @ParameterizedTest
+    @CsvSource({"ONE, requests.timeout", "QUORUM, answered before the timeout"})
+    void namesTimeoutOfTtlWriteThatGetsNoPeerTime(ConsistencyLevel consistency, String expectedMessage) {
         scenario.isolateNode(resumed);
         long startNanos = scenario.simulation.getNowNanos();
 
-        assertThat(executeStatement(ConsistencyLevel.QUORUM, INSERT).message()).contains("requests.timeout");
+        assertThat(executeStatement(consistency, INSERT).message()).contains(expectedMessage);
 
         assertThat(Duration.ofNanos(scenario.simulation.getNowNanos() - startNanos))
                 .isLessThan(Duration.ofMillis(2010));
