@@ -12,10 +12,32 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class HashQueueTest {
+    /** The guesses name the role reports and come from 10.0.0.1. */
     @ParameterizedTest
     @CsvSource({"10.0.0.2, reports", "10.0.0.1, playlists"})
     void runsALoginBeforeTheGuessesThatFillTheQueue(String address, String roleName) {
-        assertLoginPrecedesGuesses(address, roleName);
+        var queue = new HashQueue(1);
+        var start = new CompletableFuture<Boolean>();
+        var gate = new CompletableFuture<Boolean>();
+        var guessCount = new AtomicInteger();
+        var _ = queue.submitHashing("10.0.0.1", "reports", () -> start.complete(true) && gate.join());
+        start.join();
+        List<CompletableFuture<Boolean>> guesses = Stream.generate(
+                        () -> queue.<Boolean>submitHashing("10.0.0.1", "reports", () -> {
+                            guessCount.incrementAndGet();
+                            return null;
+                        }))
+                .limit(HashQueue.MAX_QUEUED_HASHES + 68)
+                .toList();
+
+        CompletableFuture<Integer> login = queue.submitHashing(address, roleName, guessCount::get);
+        gate.complete(true);
+
+        assertThat(login).as("login beside a full queue").isNotCompletedExceptionally();
+        assertThat(login.join()).as("guesses before the login").isZero();
+        assertThat(guesses)
+                .filteredOn(CompletableFuture::isCompletedExceptionally)
+                .hasSize(68 + 1);
     }
 
     @Test
@@ -63,31 +85,5 @@ class HashQueueTest {
         CompletableFuture<Boolean> first = queue.submitHashing("10.0.0.2", "first", secondStart::join);
         var _ = queue.submitHashing("10.0.0.2", "second", () -> secondStart.complete(true));
         assertThat(first).succeedsWithin(Duration.ofMinutes(1));
-    }
-
-    /** The guesses name the role reports and come from 10.0.0.1. */
-    static void assertLoginPrecedesGuesses(String address, String roleName) {
-        var queue = new HashQueue(1);
-        var start = new CompletableFuture<Boolean>();
-        var gate = new CompletableFuture<Boolean>();
-        var guessCount = new AtomicInteger();
-        var _ = queue.submitHashing("10.0.0.1", "reports", () -> start.complete(true) && gate.join());
-        start.join();
-        List<CompletableFuture<Boolean>> guesses = Stream.generate(
-                        () -> queue.<Boolean>submitHashing("10.0.0.1", "reports", () -> {
-                            guessCount.incrementAndGet();
-                            return null;
-                        }))
-                .limit(HashQueue.MAX_QUEUED_HASHES + 68)
-                .toList();
-
-        CompletableFuture<Integer> login = queue.submitHashing(address, roleName, guessCount::get);
-        gate.complete(true);
-
-        assertThat(login).as("login beside a full queue").isNotCompletedExceptionally();
-        assertThat(login.join()).as("guesses before the login").isZero();
-        assertThat(guesses)
-                .filteredOn(CompletableFuture::isCompletedExceptionally)
-                .hasSize(68 + 1);
     }
 }
