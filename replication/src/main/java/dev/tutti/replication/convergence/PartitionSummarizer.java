@@ -1,5 +1,6 @@
 package dev.tutti.replication.convergence;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.replication.convergence.round.ClosedTimestampPublisher;
 import dev.tutti.replication.convergence.state.ConvergenceContext;
@@ -60,10 +61,15 @@ public final class PartitionSummarizer {
             if (link.getSyncedHlcTime() > completeHlcTime
                     && link.getImportToken() != ReplicaLink.NO_TOKEN
                     && link.getPulledImportToken() != ReplicaLink.NO_TOKEN) {
-                pairBounds[length++] = link.getImportToken() + link.getPulledImportToken();
+                pairBounds[length++] = computePairToken(link.getImportToken(), link.getPulledImportToken());
                 pairBounds[length++] = link.getSyncedHlcTime();
             }
         }
         return length == pairBounds.length ? pairBounds : Arrays.copyOf(pairBounds, length);
+    }
+
+    /** Tokens are counters, so a sum would also match after both replicas have imported equally often. */
+    private static long computePairToken(long token, long pulledToken) {
+        return Bytes.combineHashes(Math.min(token, pulledToken), Math.max(token, pulledToken));
     }
 }

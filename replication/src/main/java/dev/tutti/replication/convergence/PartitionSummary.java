@@ -11,7 +11,7 @@ import dev.tutti.core.bytes.MalformedDataException;
  *
  * @param maxHlcTime no atom of the copy has a greater HLC time
  * @param completeHlcTime the copy has every atom of any replica up to this time, or one that supersedes it
- * @param pairBounds for some peers, a pair token followed by the pair watermark. The token is the sum of the import tokens
+ * @param pairBounds for some peers, a pair token followed by the pair watermark. The token is a hash of the import tokens
  *     of both directions. The peer reports the same one only if neither has imported from a third replica since the other
  *     pulled from it. The pair watermark then bounds that peer's atoms as completeHlcTime does.
  */

@@ -122,8 +122,7 @@ class ReadConfirmationTest {
     void distrustsPairWatermarkAfterReadRepairFromThirdReplica() {
         SimulatedNode third = scenario.getNode(2);
         writeRepairedValue(0, 1);
-        Predicate<Message> isRoundWithThird = message ->
-                message.getRpcMethod().startsWith("round") && (isFrom(message, third) || isTo(message, third));
+        Predicate<Message> isRoundWithThird = isRoundWith(third);
         dropMessages(isRoundWithThird.or(message -> message.type() == MessageType.WRITE_REQUEST));
         scenario.write(third, ConsistencyLevel.ONE, key, scenario.createValue(0, 2));
         scenario.simulation.runFor(REPAIR_TIME);
@@ -133,6 +132,33 @@ class ReadConfirmationTest {
         third.getMachine().losePower();
         dropMessages(isRoundWithThird);
         assertThat(readValues(scenario.getNode(1), QUORUM)).containsExactly(2);
+    }
+
+    /** Both survivors import once, so their import tokens advance alike. */
+    @Test
+    void distrustsPairWatermarkAfterBothReplicasImportedFromThird() {
+        List<SimulatedNode> nodes = scenario.cluster.getNodes().stream()
+                .sorted(Comparator.comparingInt(SimulatedNode::getNodeId))
+                .toList();
+        SimulatedNode third = nodes.getLast();
+        List<PartitionKey> keys = IntStream.range(0, 64)
+                .mapToObj(scenario::createKey)
+                .filter(candidate -> getRange(candidate) == getRange(key))
+                .limit(2)
+                .toList();
+        Predicate<Message> isRoundWithThird = isRoundWith(third);
+        dropMessages(isRoundWithThird.or(message -> message.type() == MessageType.WRITE_REQUEST));
+        keys.forEach(written -> scenario.write(
+                third, ConsistencyLevel.ONE, written, scenario.createValue(0, 1 + keys.indexOf(written))));
+        scenario.simulation.runFor(REPAIR_TIME);
+        for (int index = 0; index < keys.size(); index++) {
+            SimulatedNode bypassed = nodes.get(index);
+            dropMessages(isRoundWithThird.or(message -> isReadAt(message, bypassed)));
+            key = keys.get(index);
+            assertThat(readValues(third, QUORUM)).containsExactly(1 + index);
+        }
+
+        scenario.inspectReplicas().requireSoundSummaries();
     }
 
     /** The coordinator's own read is slow, and a pull meanwhile raises its bound above a write that its view lacks. */
@@ -375,6 +401,10 @@ class ReadConfirmationTest {
         scenario.simulation
                 .getNetwork()
                 .setDropFilter(filter.or(message -> message.getRpcMethod().startsWith("hints.")));
+    }
+
+    private static Predicate<Message> isRoundWith(SimulatedNode node) {
+        return message -> message.getRpcMethod().startsWith("round") && (isFrom(message, node) || isTo(message, node));
     }
 
     private static boolean isReadAt(Message message, SimulatedNode node) {
