@@ -4,6 +4,7 @@ import dev.tutti.bench.command.BenchCommandLines;
 import dev.tutti.bench.command.BootstrapCommand;
 import dev.tutti.bench.command.BreadthCommand;
 import dev.tutti.bench.command.CheckCommand;
+import dev.tutti.bench.command.CountersCommand;
 import dev.tutti.bench.command.DeletesCommand;
 import dev.tutti.bench.command.DivergenceCommand;
 import dev.tutti.bench.command.HeadlineCommand;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Command;
             TombstonesCommand.class,
             BootstrapCommand.class,
             OverloadCommand.class,
+            CountersCommand.class,
             BreadthCommand.class,
             HostileCommand.class,
             RecordCommand.class,
