@@ -11,6 +11,7 @@ import dev.tutti.cli.admin.RecoverMetadataCommand;
 import dev.tutti.cli.admin.RemoveNodeCommand;
 import dev.tutti.cli.admin.RequestsCommand;
 import dev.tutti.cli.admin.RingCommand;
+import dev.tutti.cli.admin.RollingRestartCommand;
 import dev.tutti.cli.admin.SetRackCommand;
 import dev.tutti.cli.admin.StatusCommand;
 import dev.tutti.cli.admin.TrustDiskCommand;
@@ -54,6 +55,7 @@ public final class TuttiCommand {
             MaintenanceCommand.Flush.class,
             MaintenanceCommand.Compact.class,
             DrainCommand.class,
+            RollingRestartCommand.class,
             DecommissionCommand.class,
             RemoveNodeCommand.class,
             ClearDataLossCommand.class,

@@ -1,0 +1,227 @@
+package dev.tutti.cli.admin;
+
+import dev.tutti.cli.support.CommandException;
+import dev.tutti.server.api.AdminClient;
+import dev.tutti.server.api.AdminEndpoint;
+import dev.tutti.server.api.AdminException;
+import dev.tutti.server.api.ClusterStatus;
+import dev.tutti.server.api.MemberStatus;
+import dev.tutti.server.api.Placement;
+import dev.tutti.server.config.NodeOptions;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Runs the operator's restart command for each node, while every range keeps its quorum. */
+@Command(
+        name = "rolling-restart",
+        description = {
+            "Drain and restart every node in turn, while every range keeps its quorum.",
+            "Example: tutti rolling-restart -- ssh {} sudo systemctl restart tutti"
+        })
+public final class RollingRestartCommand extends AdminCommand {
+    private static final String ADDRESS_PLACEHOLDER = "{}";
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    @Option(names = "--by-rack", description = "Restart all nodes of a rack at once.")
+    boolean groupsByRack;
+
+    @Option(names = "--resume-from", paramLabel = "NODE", description = "Skip the steps before that of this node.")
+    @Nullable
+    String firstHost;
+
+    @Option(
+            names = "--ignore-keyspace",
+            paramLabel = "KEYSPACE",
+            description = "Let this keyspace, such as one with a single copy, lose its quorum. Repeatable.")
+    List<String> ignoredKeyspaces = List.of();
+
+    @Option(
+            names = "--timeout",
+            defaultValue = "30m",
+            paramLabel = "DURATION",
+            description = "The limit of each wait, and of COMMAND (default: ${DEFAULT-VALUE}).")
+    Duration timeout = Duration.ZERO;
+
+    @Option(
+            names = "--pause",
+            defaultValue = "10s",
+            paramLabel = "DURATION",
+            description = "The time between steps, in which drivers return (default: ${DEFAULT-VALUE}).")
+    Duration pause = Duration.ZERO;
+
+    @Option(names = "--dry-run", description = "List the steps, and whether each could start now.")
+    boolean isDryRun;
+
+    @Parameters(
+            paramLabel = "COMMAND",
+            arity = "1..*",
+            description = "After --, the program that restarts a node, and its arguments. {} is the node's address.")
+    List<String> command = List.of();
+
+    /** The members of the latest status, any of which can supply the next. */
+    private List<MemberStatus> members = List.of();
+
+    @Override
+    protected void run(AdminClient client, PrintWriter output) throws IOException, InterruptedException {
+        if (command.stream().noneMatch(argument -> argument.contains(ADDRESS_PLACEHOLDER))) {
+            throw new CommandException(
+                    "COMMAND must contain " + ADDRESS_PLACEHOLDER + ", which stands for the node's address");
+        }
+        members = client.call(AdminEndpoint.STATUS).nodes();
+        List<List<String>> steps = planSteps();
+        int firstIndex = findFirstStep(steps);
+        for (int index = firstIndex; index < steps.size(); index++) {
+            List<String> addresses = steps.get(index);
+            output.printf("Step %d of %d: %s%n", index + 1, steps.size(), String.join(", ", addresses));
+            if (isDryRun) {
+                output.println("  " + findObstacle(client, addresses).orElse("could start now"));
+                continue;
+            }
+            Thread.sleep(index == firstIndex ? Duration.ZERO : pause);
+            try {
+                restartNodes(addresses, output);
+            } catch (CommandException e) {
+                throw new CommandException(
+                        e.getMessage() + "\nTo continue, fix the cause and add --resume-from " + addresses.getFirst(),
+                        e);
+            }
+        }
+        if (!isDryRun) {
+            output.println("All nodes have restarted.");
+        }
+    }
+
+    /** The order depends only on racks and addresses, so that a later run can resume it. */
+    private List<List<String>> planSteps() {
+        return List.copyOf(members.stream()
+                .sorted(Comparator.comparing(MemberStatus::rack).thenComparing(MemberStatus::address))
+                .collect(Collectors.groupingBy(
+                        node -> groupsByRack ? node.rack() : node.address(),
+                        LinkedHashMap::new,
+                        Collectors.mapping(MemberStatus::address, Collectors.toList())))
+                .values());
+    }
+
+    private int findFirstStep(List<List<String>> steps) {
+        if (firstHost == null) {
+            return 0;
+        }
+        String address = NodeOptions.resolveAddress("--resume-from", firstHost);
+        return steps.indexOf(steps.stream()
+                .filter(step -> step.contains(address))
+                .findFirst()
+                .orElseThrow(() -> new CommandException("--resume-from=" + address + " is not a member")));
+    }
+
+    private void restartNodes(List<String> addresses, PrintWriter output) throws IOException, InterruptedException {
+        waitUntilClear(client -> findObstacle(client, addresses), output);
+        // A node that is down, as after a failed step, needs only the command.
+        List<String> runningAddresses = members.stream()
+                .filter(node -> node.report() != null && addresses.contains(node.address()))
+                .map(MemberStatus::address)
+                .toList();
+        output.println("  draining");
+        callNodes(runningAddresses, client -> client.call(AdminEndpoint.DRAIN, new AdminEndpoint.Empty(), timeout));
+        // Another node may have failed during the drain.
+        waitUntilClear(client -> findObstacle(client, addresses), output);
+        output.println("  running the command");
+        callNodes(addresses, client -> runCommand(client.getHost()));
+        // A drained node serves again only after a restart.
+        waitUntilClear(client -> findAbsence(client, addresses), output);
+    }
+
+    private Optional<String> findObstacle(AdminClient client, List<String> addresses) {
+        ClusterStatus status = fetchStatus(client);
+        var placements = new TreeMap<String, Placement>();
+        status.keyspaces().stream()
+                .map(ClusterStatus.Availability::keyspace)
+                .filter(keyspace -> !ignoredKeyspaces.contains(keyspace))
+                .forEach(keyspace -> placements.put(
+                        keyspace, client.call(AdminEndpoint.PLACEMENT, new Placement.Request(keyspace))));
+        return new RestartSafety(status, placements).findObstacle(addresses);
+    }
+
+    private Optional<String> findAbsence(AdminClient client, List<String> addresses) {
+        ClusterStatus status = fetchStatus(client);
+        return addresses.stream()
+                .filter(address -> Statuses.findNode(status, address)
+                        .filter(RestartSafety::isIntact)
+                        .isEmpty())
+                .findFirst()
+                .map(address -> address + " has not restarted and caught up");
+    }
+
+    private ClusterStatus fetchStatus(AdminClient client) {
+        ClusterStatus status = client.call(AdminEndpoint.STATUS);
+        members = status.nodes();
+        return status;
+    }
+
+    /** Prints each new obstacle that {@code check} finds, and returns once there is none. */
+    private void waitUntilClear(Function<AdminClient, Optional<String>> check, PrintWriter output)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        String previousObstacle = "";
+        for (Optional<String> obstacle; (obstacle = askAnyMember(check)).isPresent(); Thread.sleep(POLL_INTERVAL)) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new CommandException("after --timeout=" + timeout.toSeconds() + "s, " + obstacle.get());
+            }
+            if (!obstacle.get().equals(previousObstacle)) {
+                previousObstacle = obstacle.get();
+                output.println("  waiting: " + previousObstacle);
+            }
+        }
+    }
+
+    private Optional<String> askAnyMember(Function<AdminClient, Optional<String>> check) throws IOException {
+        var candidates = new ArrayList<>(members);
+        candidates.sort(Comparator.comparing(node -> !RestartSafety.isIntact(node)));
+        String lastError = "";
+        for (MemberStatus node : candidates) {
+            try (AdminClient client = createClient(node.address())) {
+                return check.apply(client);
+            } catch (AdminException e) {
+                lastError = e.getMessage();
+            }
+        }
+        return Optional.of("no node reports the status: " + lastError);
+    }
+
+    private String runCommand(String address) {
+        List<String> arguments = command.stream()
+                .map(argument -> argument.replace(ADDRESS_PLACEHOLDER, address))
+                .toList();
+        try {
+            Process process = new ProcessBuilder(arguments).inheritIO().start();
+            if (!process.waitFor(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+                process.destroy();
+                throw new CommandException(arguments + " ran for longer than --timeout=" + timeout.toSeconds() + "s");
+            }
+            if (process.exitValue() != 0) {
+                throw new CommandException(arguments + " exited with status " + process.exitValue() + ". " + address
+                        + " serves no clients until it restarts");
+            }
+            return address;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new CommandException("interrupted while " + arguments + " ran", e);
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tutti.cli.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tutti.server.api.Placement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Only the node {@link #DOWN} is not intact. */
+class RestartSafetyTest {
+    private static final String DOWN = "10.0.0.0";
+    private static final String FIRST = "10.0.0.1";
+    private static final String SECOND = "10.0.0.2";
+    private static final String THIRD = "10.0.0.3";
+    private static final List<String> INTACT = List.of(FIRST, SECOND, THIRD);
+    private static final List<String> DEGRADED = List.of(DOWN, FIRST, SECOND);
+
+    @Test
+    void allowsOneOfThreeIntactReplicasToStopButNotTwo() {
+        assertThat(findObstacle(INTACT, INTACT, FIRST)).isEmpty();
+        assertThat(findObstacle(INTACT, INTACT, FIRST, SECOND)).get().asString().contains("zolt would lose its quorum");
+    }
+
+    @Test
+    void refusesBesideDownReplicaOfTheCurrentOrTargetSet() {
+        assertThat(findObstacle(DEGRADED, INTACT, FIRST)).get().asString().contains(DOWN + " is down or not ready");
+        assertThat(findObstacle(INTACT, DEGRADED, FIRST)).isPresent();
+    }
+
+    @Test
+    void allowsTheDownNodeItselfAndNodesOfOtherRanges() {
+        assertThat(findObstacle(DEGRADED, DEGRADED, DOWN)).isEmpty();
+        assertThat(findObstacle(DEGRADED, DEGRADED, THIRD)).isEmpty();
+    }
+
+    @Test
+    void namesTheOptionForKeyspaceThatCanNeverSpareAReplica() {
+        assertThat(findObstacle(List.of(FIRST), List.of(FIRST), FIRST))
+                .get()
+                .asString()
+                .contains("--ignore-keyspace");
+    }
+
+    private static Optional<String> findObstacle(List<String> replicas, List<String> targets, String... stopping) {
+        var placement = new Placement(1, List.of(new Placement.Range(0, 1, replicas, targets)));
+        return new RestartSafety(StatusPrinterTest.createStatus(1), Map.of("zolt", placement))
+                .findObstacle(List.of(stopping));
+    }
+}
