@@ -102,6 +102,19 @@ class AccessControlTest {
     }
 
     @Test
+    void requiresBothPermissionsForAConditionalStatement() {
+        TestClient client = logIn("app", "secret");
+        String statement = INSERT + " IF NOT EXISTS";
+        assertThat(client.getError(statement)).contains("no MODIFY permission");
+
+        administrator.run("GRANT MODIFY ON KEYSPACE ks TO app");
+        assertThat(client.getError(statement)).contains("no SELECT permission");
+
+        administrator.run("GRANT SELECT ON KEYSPACE ks TO app");
+        assertThat(client.select(statement)).containsExactly("true");
+    }
+
+    @Test
     void closesAConnectionThatSendsTooMuchBeforeLogin() {
         TestClient client = start();
         byte[] frame = client.encode(1, new Query("x".repeat(1 << 20)));

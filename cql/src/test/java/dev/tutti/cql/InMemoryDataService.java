@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tutti.cluster.ClusterService;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
 import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.ListedPartition;
 import dev.tutti.core.data.Mutation;
@@ -16,7 +18,10 @@ import dev.tutti.core.data.RowCursor;
 import dev.tutti.core.data.RowMerger;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.cql.write.ProgramEvaluator;
 import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConditionEvaluator;
+import dev.tutti.replication.request.ConditionalUpdate;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
 import dev.tutti.replication.request.ForwardedStatement;
@@ -36,6 +41,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -238,7 +244,53 @@ final class InMemoryDataService implements DataService {
 
     @Override
     public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
-        throw new UnsupportedOperationException();
+        var body = new ByteReader(statement.body());
+        if (statement.kind() == ForwardedStatement.Kind.SERIAL_READ) {
+            respond(statement.key(), callback, () -> {
+                var response = new ByteWriter();
+                buildResult(ReadCommand.readFrom(body)).writeTo(response);
+                return response.toByteArray();
+            });
+        } else {
+            failures.apply(statement.key())
+                    .ifPresentOrElse(
+                            callback::onFailure,
+                            () -> executeConditionally(ConditionalUpdate.readFrom(body), callback));
+        }
+    }
+
+    private void executeConditionally(ConditionalUpdate update, RequestCallback<byte[]> callback) {
+        ReadCommand command = update.read()
+                .withNowSeconds(TimeUnit.MICROSECONDS.toSeconds(loop.getClock().getWallMicros()));
+        ReadResult current = buildResult(command);
+        while (current.boundary() != null && command.liveRowLimit() > 1) {
+            current = buildResult(command);
+        }
+        if (current.rows().length > command.reservedBytes()) {
+            callback.onFailure(new RequestFailure.ExceedsReservation(current.rows().length));
+            return;
+        }
+        // An update also uses the timestamp before its own.
+        lastTimestamp++;
+        var evaluation = new ProgramEvaluator()
+                .evaluate(cluster.getMetadata(), update.program(), command, current, generateTimestamp());
+        if (evaluation instanceof ConditionEvaluator.Rejected(String message)) {
+            callback.onFailure(new RequestFailure.Invalid(message));
+            return;
+        }
+        if (evaluation instanceof ConditionEvaluator.Applied(byte[] rows)) {
+            var mutation = new Mutation(command.key(), rows);
+            mutation.assignHlcTime(generateTimestamp());
+            mutations.add(mutation);
+            apply(mutation);
+        }
+        boolean isApplied = evaluation instanceof ConditionEvaluator.Applied;
+        callback.onSuccess(new ConditionalUpdate.Response(
+                        isApplied,
+                        command.nowSeconds(),
+                        current.rows().length,
+                        isApplied ? Bytes.EMPTY : current.rows())
+                .encode());
     }
 
     @Override

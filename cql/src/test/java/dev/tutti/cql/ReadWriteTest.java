@@ -200,8 +200,6 @@ class ReadWriteTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            INSERT INTO t (k, a, b) VALUES (1, 1, '') IF NOT EXISTS | lightweight transactions
-            UPDATE t SET v = 1 WHERE k = 1 AND a = 1 AND b = '' IF v = 2 | lightweight transactions
             CREATE TABLE c (k int PRIMARY KEY, n counter) | counter
             CREATE INDEX ON t (v) | secondary indexes
             CREATE MATERIALIZED VIEW w AS SELECT * FROM t | materialized views

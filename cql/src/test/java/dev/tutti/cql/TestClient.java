@@ -199,7 +199,7 @@ final class TestClient implements ClientChannel {
                 .toList();
     }
 
-    private static String formatValue(ColumnSpec column, ByteBuffer value) {
+    static String formatValue(ColumnSpec column, ByteBuffer value) {
         TypeCodec<Object> typeCodec =
                 CodecRegistry.DEFAULT.codecFor(DataTypeHelper.fromProtocolSpec(column.type, AttachmentPoint.NONE));
         return value == null ? "null" : typeCodec.format(typeCodec.decode(value, ProtocolVersion.V4));

@@ -223,6 +223,7 @@ public final class DataNode {
     public CompletableFuture<List<ShardStatus>> getStatus() {
         return callOnShards(shard -> CompletableFuture.completedFuture(new ShardStatus(
                 shard.coordinator().getStatistics(),
+                shard.transactions().getStatistics(),
                 shard.context().convergence().getStatus(),
                 shard.context().storageMaintenance().getStatistics())));
     }

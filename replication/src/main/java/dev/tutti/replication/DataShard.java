@@ -13,6 +13,7 @@ import dev.tutti.replication.replica.Replica;
 import dev.tutti.replication.replica.ReplicaServer;
 import dev.tutti.replication.request.dispatch.Coordinator;
 import dev.tutti.replication.request.routing.NodeSuspicions;
+import dev.tutti.replication.request.transaction.TransactionCoordinator;
 import dev.tutti.replication.scheduler.PacedScheduler;
 import dev.tutti.replication.snapshot.CutParticipant;
 import dev.tutti.replication.verify.ShardVerifier;
@@ -25,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** The parts of a node that run on one shard loop. */
-record DataShard(ShardContext context, Coordinator coordinator) {
+record DataShard(ShardContext context, Coordinator coordinator, TransactionCoordinator transactions) {
     /** Checks the shard's recovered storage against its peers before serving it. Call this on the shard's loop. */
     static CompletableFuture<DataShard> start(
             NodeEnvironment environment,
@@ -45,9 +46,7 @@ record DataShard(ShardContext context, Coordinator coordinator) {
         metadata.addListener(convergence::onMetadataChanged);
         var context =
                 new ShardContext(loop, shardLoop.transport(), rpc, cluster, metadata, scheduler, storage, convergence);
-        return convergence
-                .start()
-                .thenApply(_ -> serve(context, environment.shards().size(), settings, suspicions));
+        return convergence.start().thenApply(_ -> serve(context, environment, settings, suspicions));
     }
 
     /** Call this on the shard's loop. */
@@ -72,7 +71,7 @@ record DataShard(ShardContext context, Coordinator coordinator) {
     }
 
     private static DataShard serve(
-            ShardContext context, int shardCount, NodeSettings settings, NodeSuspicions suspicions) {
+            ShardContext context, NodeEnvironment environment, NodeSettings settings, NodeSuspicions suspicions) {
         long maxClockOffsetMicros =
                 TimeUnit.MICROSECONDS.convert(settings.cluster().maxClockOffset());
         var replica = new Replica(context);
@@ -82,12 +81,25 @@ record DataShard(ShardContext context, Coordinator coordinator) {
                 settings.request().maxHintBytes(),
                 settings.convergence().sealMargin());
         hints.start();
-        new ReplicaServer(context, replica).start();
+        var replicaServer = new ReplicaServer(context, replica);
+        replicaServer.start();
         new ShardVerifier(context).start();
         new CutParticipant(context, replica.getBarrier()).start();
-        return new DataShard(
+        var coordinator = Coordinator.create(
                 context,
-                Coordinator.create(
-                        context, shardCount, replica, hints, suspicions, settings.request(), maxClockOffsetMicros));
+                environment.shards().size(),
+                replica,
+                hints,
+                suspicions,
+                settings.request(),
+                maxClockOffsetMicros);
+        var transactions = new TransactionCoordinator(
+                coordinator.context(),
+                coordinator.writes(),
+                coordinator.reads(),
+                environment.evaluatorFactory().get(),
+                maxClockOffsetMicros);
+        transactions.start(coordinator.forwarder(), replicaServer);
+        return new DataShard(context, coordinator, transactions);
     }
 }

@@ -4,10 +4,12 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.EventLoop;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Transport;
+import dev.tutti.replication.request.ConditionEvaluator;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Everything nondeterministic that a node uses. The server supplies real threads, sockets and files; the simulator
@@ -16,6 +18,7 @@ import java.util.function.Consumer;
  * @param logLoop runs only the write-ahead log, so it may run blocking log writes on its own thread
  * @param shards indexed by shard; if dataDirectory has another count, the start changes it
  * @param clusterIdListener is told before any shard starts, so that the transports keep other clusters away from them
+ * @param evaluatorFactory is called once per shard; its implementation belongs to the CQL front end
  */
 public record NodeEnvironment(
         Loop control,
@@ -24,7 +27,8 @@ public record NodeEnvironment(
         FileSystem fileSystem,
         Path dataDirectory,
         DiskMarker marker,
-        Consumer<UUID> clusterIdListener) {
+        Consumer<UUID> clusterIdListener,
+        Supplier<ConditionEvaluator> evaluatorFactory) {
     /** An event loop and its messaging. */
     public record Loop(EventLoop eventLoop, Transport transport) {}
 }

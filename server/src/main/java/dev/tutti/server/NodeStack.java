@@ -6,6 +6,7 @@ import dev.tutti.cluster.marker.DiskMarker;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.cql.CqlService;
+import dev.tutti.cql.write.ProgramEvaluator;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeEnvironment;
 import dev.tutti.server.client.ClientListener;
@@ -118,7 +119,8 @@ public final class NodeStack implements AutoCloseable {
                 fileSystem,
                 dataDirectory,
                 marker,
-                network::setClusterId);
+                network::setClusterId,
+                ProgramEvaluator::new);
         return DataNode.start(environment, configuration.dataNode(), startupListener)
                 .thenApplyAsync(this::createServices, getControlLoop());
     }

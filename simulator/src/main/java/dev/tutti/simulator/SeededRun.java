@@ -10,6 +10,7 @@ import dev.tutti.simulator.statement.ClientClockWorkload;
 import dev.tutti.simulator.statement.LargeResponseWorkload;
 import dev.tutti.simulator.statement.StatementWorkload;
 import dev.tutti.simulator.trace.Trace;
+import dev.tutti.simulator.transaction.TransactionWorkload;
 import dev.tutti.simulator.workload.RandomWorkload;
 import dev.tutti.testkit.simulation.Simulation;
 import java.time.Duration;
@@ -92,6 +93,13 @@ public final class SeededRun {
         if (random.nextInt(3) == 0) {
             clientClocks.start();
         }
+        var transactions = new TransactionWorkload(cluster);
+        // Timed disk proofs exclude a restored image from the guarantees, and one lost vote can decide two updates.
+        boolean runsTransactions = profile != FaultProfile.TIMED_PROOFS && random.nextBoolean();
+        if (runsTransactions) {
+            transactions.start();
+        }
+
         // A scan finds damage early, so half of the runs go without.
         boolean inspectsReplicas = random.nextBoolean();
         for (int stepCount = random.nextInt(6, random.nextInt(10) == 0 ? 80 : 30); stepCount > 0; stepCount--) {
@@ -109,6 +117,7 @@ public final class SeededRun {
         workload.stop();
         statements.stop();
         clientClocks.stop();
+        transactions.stop();
         largeResponses.stop();
         recovery.requireConvergence();
         largeResponses.requireRecovery();
@@ -117,6 +126,9 @@ public final class SeededRun {
         }
         recovery.readAllPartitions();
         history.check();
+        if (runsTransactions) {
+            transactions.requireRecovery();
+        }
         recovery.requireWritesThroughEveryNode();
         recovery.requirePurge();
         if (faults.restoreBackup()) {

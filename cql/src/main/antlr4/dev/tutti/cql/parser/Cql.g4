@@ -69,7 +69,11 @@ delete: DELETE (cellTarget (',' cellTarget)*)? FROM tableName using? where condi
 
 cellTarget: column=identifier ('[' element=expression ']' | '.' field=identifier)?;
 
-condition: IF (NOT? EXISTS | relation (AND relation)*);
+condition: IF (NOT? EXISTS | columnCondition (AND columnCondition)*);
+
+columnCondition
+    : cellTarget (operator=('=' | '!=' | '<' | '<=' | '>' | '>=') expression | IN inValues | CONTAINS KEY? expression)
+    ;
 
 using: USING usingOption (AND usingOption)*;
 

@@ -11,20 +11,29 @@ public final class Failures {
     /** The kinds of write that an error names. BATCH is absent: it promises that a batch log will finish the write. */
     public enum WriteType {
         SIMPLE,
-        UNLOGGED_BATCH
+        UNLOGGED_BATCH,
+        CAS
     }
 
     private Failures() {}
 
     public static CqlException toReadError(StatementAttempt attempt, RequestFailure failure) {
-        return convert(attempt, failure, ErrorCode.READ_TIMEOUT, ErrorCode.READ_FAILURE, "", new byte[] {0});
+        return convert(
+                attempt.getOptions().consistencyCode(),
+                failure,
+                ErrorCode.READ_TIMEOUT,
+                ErrorCode.READ_FAILURE,
+                "",
+                new byte[] {0});
     }
 
     public static CqlException toWriteError(StatementAttempt attempt, RequestFailure failure, WriteType writeType) {
         var suffix = new ByteWriter();
         Wire.writeString(suffix, writeType.name());
         return convert(
-                attempt,
+                writeType == WriteType.CAS
+                        ? attempt.getOptions().serialConsistencyCode()
+                        : attempt.getOptions().consistencyCode(),
                 failure,
                 ErrorCode.WRITE_TIMEOUT,
                 ErrorCode.WRITE_FAILURE,
@@ -33,13 +42,13 @@ public final class Failures {
     }
 
     private static CqlException convert(
-            StatementAttempt attempt,
+            int consistencyCode,
             RequestFailure failure,
             ErrorCode timeoutCode,
             ErrorCode failureCode,
             String messagePrefix,
             byte[] detailsSuffix) {
-        var details = new ByteWriter().writeShort(attempt.getOptions().consistencyCode());
+        var details = new ByteWriter().writeShort(consistencyCode);
         return switch (failure) {
             case RequestFailure.Unavailable(int requiredCount, int aliveCount, String message) ->
                 new CqlException(

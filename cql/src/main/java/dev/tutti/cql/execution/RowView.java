@@ -14,8 +14,11 @@ import dev.tutti.cql.schema.Table;
 import dev.tutti.cql.types.CollectionType;
 import dev.tutti.cql.types.CqlType;
 import dev.tutti.cql.types.UserType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.function.BiConsumer;
 import org.agrona.collections.IntArrayList;
 
@@ -370,5 +373,38 @@ public final class RowView {
             }
         }
         return false;
+    }
+
+    /** Receives a row that {@link #visitRows} has positioned the view at, and returns whether to go on. */
+    @FunctionalInterface
+    public interface RowVisitor<T> {
+        boolean visitRow(T item, boolean exists);
+    }
+
+    /**
+     * Positions a view that has just been opened at the row of each key, in no particular order. A row that does not
+     * exist shows only the static columns. Returns false if the visitor has stopped early.
+     */
+    public <T> boolean visitRows(SortedMap<byte[], T> itemsByRowKey, RowVisitor<T> visitor) {
+        List<T> absentItems = List.of();
+        boolean hasRow = next();
+        for (Map.Entry<byte[], T> entry : itemsByRowKey.entrySet()) {
+            byte[] rowKey = entry.getKey();
+            while (hasRow && row.compareKey(rowKey) < 0) {
+                hasRow = next();
+            }
+            if (rowKey[0] == RowKeys.STATIC || (hasRow && row.compareKey(rowKey) == 0)) {
+                if (!visitor.visitRow(entry.getValue(), rowKey[0] != RowKeys.STATIC || hasLiveStaticRow)) {
+                    return false;
+                }
+            } else {
+                absentItems = absentItems.isEmpty() ? new ArrayList<>() : absentItems;
+                absentItems.add(entry.getValue());
+            }
+        }
+        while (hasRow) {
+            hasRow = next();
+        }
+        return absentItems.stream().allMatch(item -> visitor.visitRow(item, false));
     }
 }

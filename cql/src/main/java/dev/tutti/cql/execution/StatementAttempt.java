@@ -84,8 +84,23 @@ public final class StatementAttempt {
             case "ONE", "LOCAL_ONE" -> ConsistencyLevel.ONE;
             case "QUORUM", "LOCAL_QUORUM", "EACH_QUORUM" -> ConsistencyLevel.QUORUM;
             case "TWO", "THREE", "ALL" -> ConsistencyLevel.valueOf(name);
+            case "SERIAL", "LOCAL_SERIAL" ->
+                throw CqlException.invalid(name
+                        + " is no consistency level of a write. Give the write an IF clause to make it linearizable, and set "
+                        + name + " as its serial consistency level");
             default -> throw CqlException.unsupported("consistency level " + name);
         };
+    }
+
+    /** Returns the level at which a conditional write is acknowledged. A QUORUM always has it by then. */
+    public ConsistencyLevel getCommitConsistency() {
+        if (!QueryOptions.isSerial(getOptions().serialConsistencyCode())) {
+            throw CqlException.invalid("The serial consistency level must be SERIAL or LOCAL_SERIAL");
+        }
+        boolean isAny = QueryOptions.CONSISTENCY_NAMES
+                .get(getOptions().consistencyCode())
+                .equals("ANY");
+        return isAny || getConsistency() == ConsistencyLevel.ONE ? ConsistencyLevel.QUORUM : getConsistency();
     }
 
     /** Returns when the attempt started, or else when it stopped waiting for memory. */

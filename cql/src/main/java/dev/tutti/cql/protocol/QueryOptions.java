@@ -21,6 +21,7 @@ public record QueryOptions(
         boolean skipsMetadata,
         int pageSize,
         byte @Nullable [] pagingState,
+        int serialConsistencyCode,
         long timestampMicros) {
     public static final long NO_TIMESTAMP = Long.MIN_VALUE;
 
@@ -38,6 +39,9 @@ public record QueryOptions(
             "LOCAL_SERIAL",
             "LOCAL_ONE");
 
+    private static final int SERIAL_CODE = CONSISTENCY_NAMES.indexOf("SERIAL");
+    private static final int LOCAL_SERIAL_CODE = CONSISTENCY_NAMES.indexOf("LOCAL_SERIAL");
+
     private static final byte[][] NO_VALUES = {};
     public static final QueryOptions DEFAULT = new QueryOptions(1, NO_VALUES, List.of(), false, 0, null, NO_TIMESTAMP);
 
@@ -48,6 +52,23 @@ public record QueryOptions(
     private static final int SERIAL_CONSISTENCY_FLAG = 0x10;
     private static final int TIMESTAMP_FLAG = 0x20;
     private static final int VALUE_NAMES_FLAG = 0x40;
+
+    /** The same with the default serial consistency level. */
+    public QueryOptions(
+            int consistencyCode,
+            byte[] @Nullable [] values,
+            List<String> valueNames,
+            boolean skipsMetadata,
+            int pageSize,
+            byte @Nullable [] pagingState,
+            long timestampMicros) {
+        this(consistencyCode, values, valueNames, skipsMetadata, pageSize, pagingState, SERIAL_CODE, timestampMicros);
+    }
+
+    /** With one data center, SERIAL and LOCAL_SERIAL are the same. */
+    public static boolean isSerial(int consistencyCode) {
+        return consistencyCode == SERIAL_CODE || consistencyCode == LOCAL_SERIAL_CODE;
+    }
 
     public static QueryOptions read(ByteReader input) {
         return readOptions(input, false);
@@ -70,9 +91,7 @@ public record QueryOptions(
                 : readValues(input, (flags & VALUE_NAMES_FLAG) == 0 ? null : valueNames);
         int pageSize = (flags & PAGE_SIZE_FLAG) == 0 ? 0 : input.readInt();
         byte[] pagingState = (flags & PAGING_STATE_FLAG) == 0 ? null : Wire.readBytes(input);
-        if ((flags & SERIAL_CONSISTENCY_FLAG) != 0) {
-            readConsistency(input);
-        }
+        int serialConsistencyCode = (flags & SERIAL_CONSISTENCY_FLAG) == 0 ? SERIAL_CODE : readConsistency(input);
         long timestampMicros = (flags & TIMESTAMP_FLAG) == 0 ? NO_TIMESTAMP : input.readLong();
         if ((flags & TIMESTAMP_FLAG) != 0 && timestampMicros == NO_TIMESTAMP) {
             throw CqlException.protocol("Timestamp " + timestampMicros + " is out of bounds");
@@ -84,6 +103,7 @@ public record QueryOptions(
                 (flags & SKIP_METADATA_FLAG) != 0,
                 pageSize,
                 pagingState,
+                serialConsistencyCode,
                 timestampMicros);
     }
 

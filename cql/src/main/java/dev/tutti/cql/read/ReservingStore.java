@@ -5,6 +5,8 @@ import dev.tutti.core.data.ReadResult;
 import dev.tutti.cql.RequestObserver;
 import dev.tutti.cql.execution.ResultMemory;
 import dev.tutti.cql.execution.StatementAttempt;
+import dev.tutti.cql.protocol.CqlException;
+import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.replication.request.ConsistencyLevel;
 import dev.tutti.replication.request.DataService;
@@ -13,6 +15,7 @@ import dev.tutti.replication.request.RangeScanCommand;
 import dev.tutti.replication.request.ReplicaBinding;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
+import dev.tutti.replication.request.SerialRead;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ public final class ReservingStore implements PartitionSource {
     private final ResultMemory memory;
     private final DataService dataService;
     private final ConsistencyLevel consistency;
+    private final boolean isSerial;
     private final long sliceBytes;
     private int rangeScanBytes = MIN_RANGE_SCAN_BYTES;
 
@@ -36,7 +40,8 @@ public final class ReservingStore implements PartitionSource {
         this.sliceBytes = sliceBytes;
         memory = attempt.getResultMemory();
         dataService = attempt.getShard().getDataService();
-        consistency = attempt.getConsistency();
+        isSerial = QueryOptions.isSerial(attempt.getOptions().consistencyCode());
+        consistency = isSerial ? ConsistencyLevel.QUORUM : attempt.getConsistency();
     }
 
     @Override
@@ -52,14 +57,27 @@ public final class ReservingStore implements PartitionSource {
         if (!memory.tryBeginRead(byteCount)) {
             return;
         }
-        dataService.read(
-                command.withReservedBytes(limitBytes), consistency, binding, new Exchange<>(byteCount, callback) {
-                    @Override
-                    boolean tryHoldResult(ReadResult result) {
-                        memory.holdResult(result.rows().length);
-                        return true;
-                    }
-                });
+        var exchange = new Exchange<ReadResult>(byteCount, callback) {
+            @Override
+            boolean tryHoldResult(ReadResult result) {
+                memory.holdResult(result.rows().length);
+                return true;
+            }
+        };
+        if (!isSerial) {
+            dataService.read(command.withReservedBytes(limitBytes), consistency, binding, exchange);
+        } else if (binding == null) {
+            SerialRead.start(
+                    dataService,
+                    command.withReservedBytes(limitBytes),
+                    attempt.getPlannedMetadata().getEpoch(),
+                    exchange);
+        } else {
+            attempt.fail(
+                    CqlException.invalid(
+                            "A response at SERIAL is limited to what one read returns, 16 MiB of a partition; use paging, or QUORUM"));
+            memory.endRead(byteCount);
+        }
     }
 
     @Override

@@ -68,6 +68,10 @@ public final class Restrictions {
         return partitionKey.hasIn();
     }
 
+    public boolean hasClusteringIn() {
+        return clusteringPrefix.hasIn();
+    }
+
     public boolean hasTokenRelation() {
         return !tokenRelations.isEmpty();
     }

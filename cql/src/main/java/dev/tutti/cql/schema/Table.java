@@ -114,6 +114,15 @@ public final class Table {
         return columnIdLimit;
     }
 
+    public Column requireColumn(int columnId) {
+        for (Column column : columns) {
+            if (column.id() == columnId) {
+                return column;
+            }
+        }
+        throw CqlException.invalid("Undefined column id " + columnId + " in table " + this);
+    }
+
     public Column requireColumn(String name) {
         Column column = columnsByName.get(name);
         if (column == null) {

@@ -10,6 +10,7 @@ import dev.tutti.cql.protocol.CqlException;
 import dev.tutti.cql.protocol.QueryOptions;
 import dev.tutti.cql.term.Compilation;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A BEGIN BATCH statement. */
 public final class BatchPlan implements Plan {
@@ -20,12 +21,14 @@ public final class BatchPlan implements Plan {
     private final boolean isLogged;
     private final WriteAttributes attributes;
     private final List<ModificationPlan> statements;
+    private final boolean isConditional;
     private final String description;
 
     private BatchPlan(boolean isLogged, WriteAttributes attributes, List<ModificationPlan> statements) {
         this.isLogged = isLogged;
         this.attributes = attributes;
         this.statements = statements;
+        isConditional = statements.stream().anyMatch(ModificationPlan::isConditional);
         description = statements.getFirst().getBatchDescription();
     }
 
@@ -56,12 +59,15 @@ public final class BatchPlan implements Plan {
         if (attributes.timestamp() != null && statements.stream().anyMatch(ModificationPlan::hasTimestamp)) {
             throw CqlException.invalid("The timestamp must be set either on the batch or on its statements");
         }
+        if (attributes.timestamp() != null && statements.stream().anyMatch(ModificationPlan::isConditional)) {
+            throw CqlException.invalid("A batch with conditions takes no USING TIMESTAMP");
+        }
         return new BatchPlan(batch.UNLOGGED() == null, attributes, statements);
     }
 
     /** Executes the statements of a BATCH request, each of which has its own values. */
     public static void executeAll(StatementAttempt attempt, boolean isLogged, List<BoundStatement> entries) {
-        var write = new WriteExecution(attempt, isLogged);
+        var write = new WriteExecution(attempt, isLogged, createConditional(attempt, entries));
         if (!entries.isEmpty() && entries.getFirst().plan() instanceof ModificationPlan first) {
             attempt.getContext().describe(RequestKind.WRITE, first.getBatchDescription());
         }
@@ -73,6 +79,16 @@ public final class BatchPlan implements Plan {
             modification.addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         }
         write.start();
+    }
+
+    private static @Nullable ConditionalWrite createConditional(
+            StatementAttempt attempt, List<BoundStatement> entries) {
+        for (int index = 0; index < entries.size(); index++) {
+            if (entries.get(index).plan() instanceof ModificationPlan plan && plan.isConditional()) {
+                return new ConditionalWrite(attempt, plan, true);
+            }
+        }
+        return null;
     }
 
     @Override
@@ -92,7 +108,8 @@ public final class BatchPlan implements Plan {
 
     @Override
     public void execute(StatementAttempt attempt) {
-        var write = new WriteExecution(attempt, isLogged);
+        var write = new WriteExecution(
+                attempt, isLogged, isConditional ? new ConditionalWrite(attempt, statements.getFirst(), true) : null);
         long timestamp = attributes.evaluateTimestamp(attempt, QueryOptions.NO_TIMESTAMP);
         for (ModificationPlan statement : statements) {
             statement.addMutations(attempt, timestamp, write);

@@ -30,6 +30,16 @@ interface CellOperation {
     record CellWriter(RowListWriter rows, long timestamp, long expirySeconds, WriteExecution write) {
         /** Writes a cell, or its tombstone if value is null. */
         void writeCell(int columnId, byte @Nullable [] path, byte @Nullable [] value) {
+            writeCell(rows, columnId, path, timestamp, expirySeconds, value);
+        }
+
+        static void writeCell(
+                RowListWriter rows,
+                int columnId,
+                byte @Nullable [] path,
+                long timestamp,
+                long expirySeconds,
+                byte @Nullable [] value) {
             if (value == null) {
                 rows.writeTombstone(columnId, path, timestamp);
             } else {

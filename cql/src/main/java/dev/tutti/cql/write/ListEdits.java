@@ -10,7 +10,6 @@ import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.RowView;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.read.ReservingStore;
-import dev.tutti.cql.schema.Column;
 import dev.tutti.cql.schema.PartitionSource;
 import dev.tutti.replication.request.RequestCallback;
 import dev.tutti.replication.request.RequestFailure;
@@ -41,14 +40,12 @@ final class ListEdits {
 
     private record RowId(PartitionKey key, ByteBuffer rowKey) {}
 
-    private record PendingEdit(Column column, ListOperation.Edit edit) {}
-
-    private record BoundEdit(Column column, ListOperation.Edit edit, RowSink sink) {}
+    private record BoundEdit(ListEdit edit, RowSink sink) {}
 
     private record RowEdits(ModificationPlan plan, List<BoundEdit> edits) {}
 
     private final StatementAttempt attempt;
-    private final List<PendingEdit> unboundEdits = new ArrayList<>();
+    private final List<ListEdit> unboundEdits = new ArrayList<>();
     private final Map<RowId, RowEdits> editsByRow = new LinkedHashMap<>();
 
     ListEdits(StatementAttempt attempt) {
@@ -56,19 +53,26 @@ final class ListEdits {
     }
 
     /** Adds an edit, which holds valueBytes, to the row that is being encoded. */
-    void add(Column column, int valueBytes, ListOperation.Edit edit) {
+    void add(int valueBytes, ListEdit edit) {
         attempt.reserveBytes((long) EDIT_OVERHEAD_BYTES + valueBytes);
-        unboundEdits.add(new PendingEdit(column, edit));
+        unboundEdits.add(edit);
+    }
+
+    /** Removes the edits that were added since the last call, for a caller that applies them itself. */
+    List<ListEdit> takeUnboundEdits() {
+        List<ListEdit> edits = List.copyOf(unboundEdits);
+        unboundEdits.clear();
+        return edits;
     }
 
     /** Assigns the edits that were added since the last call to a row. */
     void bindToRow(ModificationPlan plan, PartitionKey key, byte[] rowKey, RowSink sink) {
-        for (PendingEdit pending : unboundEdits) {
+        for (ListEdit edit : unboundEdits) {
             editsByRow
                     .computeIfAbsent(
                             new RowId(key, ByteBuffer.wrap(rowKey)), _ -> new RowEdits(plan, new ArrayList<>()))
                     .edits()
-                    .add(new BoundEdit(pending.column(), pending.edit(), sink));
+                    .add(new BoundEdit(edit, sink));
         }
         unboundEdits.clear();
     }
@@ -112,7 +116,7 @@ final class ListEdits {
         private ReadCommand createCommand(RowId row, RowEdits edits) {
             long selectedMask = 0;
             for (BoundEdit edit : edits.edits()) {
-                selectedMask |= 1L << edit.column().id();
+                selectedMask |= 1L << edit.edit().column().id();
             }
             byte[] rowKey = row.rowKey().array();
             List<RowSlice> slices = rowKey[0] == RowKeys.STATIC ? List.of() : List.of(RowSlice.ofRow(rowKey));
@@ -149,8 +153,10 @@ final class ListEdits {
             row.open(edits.plan().getTable(), command, result.rows());
             row.next();
             for (BoundEdit edit : edits.edits()) {
-                attempt.getBudget().addWork((long) SCAN_COST_FACTOR * row.estimateSearchCost(edit.column()));
-                edit.sink().addRow(cells -> edit.edit().write(row, cells));
+                attempt.getBudget()
+                        .addWork((long) SCAN_COST_FACTOR
+                                * row.estimateSearchCost(edit.edit().column()));
+                edit.sink().addRow(cells -> edit.edit().write(row, cells::writeCell));
             }
         }
     }

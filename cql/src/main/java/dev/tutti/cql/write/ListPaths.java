@@ -56,6 +56,14 @@ final class ListPaths {
                 .toByteArray();
     }
 
+    /** Changes the time of a path in place. A conditional write learns its time only at the replica that applies it. */
+    static void replaceTime(byte[] path, long timeMicros) {
+        if (path[0] != Section.REPLACED.ordinal()) {
+            long orderedTime = timeMicros ^ Long.MIN_VALUE;
+            Bytes.putLong(path, 1, path[0] == Section.PREPENDED.ordinal() ? ~orderedTime : orderedTime);
+        }
+    }
+
     static byte[] createPath(byte[] prefix, int elementIndex) {
         var path = new ByteWriter(prefix.length + 1 + Integer.BYTES).writeBytes(prefix);
         writeOrderedNumber(elementIndex, path);

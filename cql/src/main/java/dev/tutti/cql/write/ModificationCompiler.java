@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.cql.condition.IfClause;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.parser.CqlParser.ConditionContext;
 import dev.tutti.cql.parser.CqlParser.DeleteContext;
@@ -40,25 +41,36 @@ public final class ModificationCompiler {
     private final Table table;
     private final List<CellOperation> operations = new ArrayList<>();
 
-    private ModificationCompiler(TermCompiler terms) {
+    private final @Nullable IfClause ifClause;
+
+    private ModificationCompiler(TermCompiler terms, @Nullable ConditionContext condition) {
         this.terms = terms;
+        ifClause = condition == null ? null : IfClause.compile(terms, condition);
         table = terms.getTable();
     }
 
     public static ModificationPlan compile(Compilation compilation, ModificationContext modification) {
         OperationCompiler.checkAssignments(modification);
         var statement = (ParserRuleContext) modification.getChild(0);
-        if (statement.getRuleContext(ConditionContext.class, 0) != null) {
-            throw CqlException.unsupported("lightweight transactions (IF)");
+        ConditionContext condition = statement.getRuleContext(ConditionContext.class, 0);
+        if (condition != null) {
+            IfClause.checkSyntax(condition, statement instanceof InsertContext);
         }
         Table table = compilation.requireTable(statement.getRuleContext(TableNameContext.class, 0));
         compilation.checkModifiable(table.getKeyspaceName());
-        var compiler = new ModificationCompiler(compilation.createTermCompiler(table));
-        return switch (statement) {
+        var compiler = new ModificationCompiler(compilation.createTermCompiler(table), condition);
+        ModificationPlan plan = switch (statement) {
             case InsertContext insert -> compiler.compileInsert(insert);
             case UpdateContext update -> compiler.compileUpdate(update);
             default -> compiler.compileDelete(modification.delete());
         };
+        if (plan.isConditional()) {
+            plan.checkSelectsOneKey();
+            if (plan.hasTimestamp()) {
+                throw CqlException.invalid("A statement with conditions takes no USING TIMESTAMP");
+            }
+        }
+        return plan;
     }
 
     private ModificationPlan compileInsert(InsertContext insert) {
@@ -125,7 +137,8 @@ public final class ModificationCompiler {
                 WriteAttributes.compile(terms, insert.using()),
                 isStaticOnly ? ModificationPlan.RowEffect.NONE : ModificationPlan.RowEffect.INSERT,
                 operations,
-                jsonDecoder);
+                jsonDecoder,
+                ifClause);
     }
 
     private static void checkPresent(Set<Column> givenColumns, List<Column> keyColumns) {
@@ -158,15 +171,19 @@ public final class ModificationCompiler {
         if (restrictions.hasTokenRelation()) {
             throw CqlException.invalid("The token function cannot be used in the WHERE clause of " + verb);
         }
-        if (isStaticOnly()) {
+        if (isStaticOnly() && (ifClause == null || !ifClause.testsRegularColumn())) {
             if (restrictions.hasClusteringRelation()) {
                 throw CqlException.invalid("Cannot restrict clustering columns when modifying only static columns");
             }
-        } else if (!operations.isEmpty() && !restrictions.hasFullClustering()) {
-            throw CqlException.invalid(verb + " of columns needs = or IN on each of " + table.getClustering());
+        } else if ((!operations.isEmpty() || ifClause != null) && !restrictions.hasFullClustering()) {
+            throw CqlException.invalid(
+                    ifClause != null
+                            ? "A conditional " + verb + " needs = on each of " + table.getClustering()
+                                    + ", unless it writes and tests only static columns"
+                            : verb + " of columns needs = or IN on each of " + table.getClustering());
         }
         var effect = operations.isEmpty() ? ModificationPlan.RowEffect.DELETE : ModificationPlan.RowEffect.NONE;
-        return new ModificationPlan(table, verb, restrictions, attributes, effect, operations, null);
+        return new ModificationPlan(table, verb, restrictions, attributes, effect, operations, null, ifClause);
     }
 
     private boolean isStaticOnly() {

@@ -9,6 +9,7 @@ import dev.tutti.core.data.RowKeys;
 import dev.tutti.core.data.RowListWriter;
 import dev.tutti.core.data.RowSlice;
 import dev.tutti.cql.RequestObserver.RequestKind;
+import dev.tutti.cql.condition.IfClause;
 import dev.tutti.cql.execution.Plan;
 import dev.tutti.cql.execution.StatementAttempt;
 import dev.tutti.cql.execution.TableAccess;
@@ -42,6 +43,7 @@ public final class ModificationPlan implements Plan {
     private final Restrictions restrictions;
     private final WriteAttributes attributes;
     private final RowEffect rowEffect;
+    private final @Nullable IfClause ifClause;
 
     /** Derives the columns' values of an INSERT JSON; null for other statements. */
     private final @Nullable Consumer<StatementAttempt> jsonDecoder;
@@ -68,7 +70,9 @@ public final class ModificationPlan implements Plan {
             WriteAttributes attributes,
             RowEffect rowEffect,
             List<CellOperation> operations,
-            @Nullable Consumer<StatementAttempt> jsonDecoder) {
+            @Nullable Consumer<StatementAttempt> jsonDecoder,
+            @Nullable IfClause ifClause) {
+        this.ifClause = ifClause;
         this.jsonDecoder = jsonDecoder;
         this.table = table;
         this.restrictions = restrictions;
@@ -136,9 +140,29 @@ public final class ModificationPlan implements Plan {
         return attributes.timestamp() != null;
     }
 
+    boolean isConditional() {
+        return ifClause != null;
+    }
+
+    boolean writesStaticRow() {
+        return staticGroups.length > 0;
+    }
+
+    boolean selectsRegularRow() {
+        return table.getClustering().isEmpty() || restrictions.hasClusteringRelation();
+    }
+
+    /** Refuses a statement of a conditional request that has IN. */
+    void checkSelectsOneKey() {
+        if (restrictions.hasPartitionKeyIn() || restrictions.hasClusteringIn()) {
+            throw CqlException.invalid("IN cannot restrict the primary key in a statement or batch with conditions");
+        }
+    }
+
     @Override
     public void execute(StatementAttempt attempt) {
-        var write = new WriteExecution(attempt, false);
+        var write =
+                new WriteExecution(attempt, false, isConditional() ? new ConditionalWrite(attempt, this, false) : null);
         addMutations(attempt, QueryOptions.NO_TIMESTAMP, write);
         write.start();
     }
@@ -158,7 +182,10 @@ public final class ModificationPlan implements Plan {
             jsonDecoder.accept(attempt);
         }
         List<PartitionKey> keys = restrictions.evaluatePartitionKeys(attempt);
-        long explicitTimestamp = attributes.evaluateTimestamp(attempt, batchTimestamp);
+        ConditionalWrite conditional = write.getConditional();
+        // As in Cassandra, all statements of a conditional batch share its timestamp, even one with USING TIMESTAMP.
+        long explicitTimestamp =
+                conditional == null ? attributes.evaluateTimestamp(attempt, batchTimestamp) : QueryOptions.NO_TIMESTAMP;
         int ttlSeconds = attributes.evaluateTtlSeconds(
                 attempt, table.getMetadata().options().defaultTtlSeconds());
         WriteClockPolicy.checkStatementTimes(attempt, explicitTimestamp, ttlSeconds > 0);
@@ -171,6 +198,9 @@ public final class ModificationPlan implements Plan {
                 timestamp,
                 ttlSeconds == 0 ? Atoms.NO_EXPIRY : attempt.getNowSeconds() + ttlSeconds,
                 write);
+        if (conditional != null) {
+            conditional.addStatement(this, keys, ttlSeconds > 0);
+        }
         if (keys.isEmpty()) {
             return;
         }
@@ -178,6 +208,9 @@ public final class ModificationPlan implements Plan {
         var target = new Target(attempt, write, keys, cells);
         if (rowEffect == RowEffect.DELETE && !restrictions.hasClusteringRelation()) {
             target.addRow(RowKeys.getPartitionTombstoneKey(), regularGroups, rowEffect, NO_VALUES);
+            if (conditional != null) {
+                conditional.addClause(ifClause, RowKeys.createRegularKey(Bytes.EMPTY));
+            }
         } else if (rowEffect == RowEffect.DELETE && !restrictions.hasFullClustering()) {
             for (RowSlice slice : restrictions.evaluateSlices(attempt)) {
                 target.addRow(RowKeys.createRangeTombstoneKey(slice), regularGroups, rowEffect, NO_VALUES);
@@ -189,7 +222,11 @@ public final class ModificationPlan implements Plan {
                     target.addRow(RowKeys.getStaticKey(), staticGroups, RowEffect.NONE, NO_VALUES);
                 }
                 byte[][] values = clusterings.get(index);
-                target.addRow(table.createRowKey(values), regularGroups, rowEffect, values);
+                byte[] rowKey = table.createRowKey(values);
+                target.addRow(rowKey, regularGroups, rowEffect, values);
+                if (conditional != null) {
+                    conditional.addClause(ifClause, selectsRegularRow() ? rowKey : RowKeys.getStaticKey());
+                }
             }
         }
     }
@@ -230,6 +267,13 @@ public final class ModificationPlan implements Plan {
         }
 
         private void bindListEdits(PartitionKey key, byte[] rowKey, byte[][] clusteringValues) {
+            ConditionalWrite conditional = write.getConditional();
+            if (conditional != null) {
+                write.getListEdits()
+                        .takeUnboundEdits()
+                        .forEach(edit -> conditional.addListEdit(rowKey, edit, cells.expirySeconds()));
+                return;
+            }
             write.getListEdits().bindToRow(ModificationPlan.this, key, rowKey, atomWriter -> {
                 RowListWriter rows = cells.rows();
                 rows.output().clear();
@@ -247,7 +291,9 @@ public final class ModificationPlan implements Plan {
             if (effect == RowEffect.INSERT) {
                 cells.writeCell(Atoms.ROW_MARKER_COLUMN, null, Bytes.EMPTY);
             } else if (effect == RowEffect.DELETE) {
-                cells.writeCell(Atoms.ROW_TOMBSTONE_COLUMN, null, null);
+                // As in Cassandra, a conditional batch keeps what it writes into the rows that it deletes.
+                rows.writeTombstone(
+                        Atoms.ROW_TOMBSTONE_COLUMN, null, cells.timestamp() - (write.getConditional() == null ? 0 : 1));
             }
             for (CellOperation operation : group) {
                 operation.write(attempt, cells);

@@ -130,7 +130,7 @@ final class OperationCompiler {
             Term list = terms.compile(operand, column.name(), type);
             return isAddition
                     ? new ListOperation.Add(column, ListPaths.Section.APPENDED, list)
-                    : new ListOperation.RemoveByValue(column, type, list);
+                    : new ListOperation.RemoveByValue(column, list);
         }
         if (isAddition) {
             return new CellOperation.AddElements(column, terms.compile(operand, column.name(), type), false);

@@ -1,5 +1,6 @@
 package dev.tutti.cql.write;
 
+import dev.tutti.core.bytes.Bytes;
 import dev.tutti.core.data.Mutation;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.RowMerger;
@@ -37,6 +38,9 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private final StatementAttempt attempt;
     private final boolean isLoggedBatch;
     private final ConsistencyLevel consistency;
+    /** Null unless a statement of the request has an IF clause. */
+    private final @Nullable ConditionalWrite conditional;
+
     private final List<Mutation> mutations = new ArrayList<>(1);
     private long defaultTimestamp;
     private int rowCount;
@@ -53,10 +57,11 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
     private @Nullable ListPaths listPaths;
     private @Nullable ListEdits listEdits;
 
-    WriteExecution(StatementAttempt attempt, boolean isLoggedBatch) {
+    WriteExecution(StatementAttempt attempt, boolean isLoggedBatch, @Nullable ConditionalWrite conditional) {
         this.attempt = attempt;
         this.isLoggedBatch = isLoggedBatch;
-        consistency = attempt.getConsistency();
+        this.conditional = conditional;
+        consistency = conditional == null ? attempt.getConsistency() : ConsistencyLevel.QUORUM;
         defaultTimestamp = attempt.getOptions().timestampMicros();
     }
 
@@ -79,6 +84,11 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
                             : attempt.getSession().getClientHash());
         }
         return listPaths.createPrefix(section, getDefaultTimestamp(), list);
+    }
+
+    @Nullable
+    ConditionalWrite getConditional() {
+        return conditional;
     }
 
     ListEdits getListEdits() {
@@ -129,7 +139,13 @@ final class WriteExecution implements RequestCallback<WriteAcknowledgement> {
 
     /** Sends what was added, or throws a {@link CqlException} having sent nothing. */
     void start() {
-        if (listEdits == null) {
+        if (conditional != null) {
+            if (mutations.size() > 1) {
+                mergeByPartition();
+            }
+            conditional.start(
+                    mutations.isEmpty() ? Bytes.EMPTY : mutations.getFirst().rows(), getDefaultTimestamp());
+        } else if (listEdits == null) {
             mergeAndSend();
         } else {
             listEdits.readAndApply(this::mergeAndSend);

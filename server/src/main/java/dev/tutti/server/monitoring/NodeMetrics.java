@@ -10,6 +10,7 @@ import dev.tutti.replication.convergence.ConvergenceStatus.Counters;
 import dev.tutti.replication.hints.HintCause;
 import dev.tutti.replication.request.ConfirmationOutcome;
 import dev.tutti.replication.request.RequestStatistics;
+import dev.tutti.replication.request.TransactionStatistics;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
 import dev.tutti.server.runtime.LoopOverruns.Tally;
@@ -84,6 +85,7 @@ final class NodeMetrics {
                 threads.getShardThreads().getActiveCount());
         collector.addClusterMetrics();
         collector.addCoordinatorMetrics();
+        collector.addTransactionMetrics();
         collector.addConvergenceMetrics();
         collector.addStorageMetrics();
         return collector.metrics.build();
@@ -221,6 +223,29 @@ final class NodeMetrics {
                 cluster.clusterClockLagMicros() / 1e6);
     }
 
+    private void addTransactionMetrics() {
+        addCounter(
+                "conditional_updates_applied",
+                "Conditional statements that this replica applied",
+                sumTransactions(TransactionStatistics::appliedCount));
+        addCounter(
+                "conditional_updates_not_applied",
+                "Conditional statements whose condition failed at this replica",
+                sumTransactions(TransactionStatistics::failedConditionCount));
+        addCounter(
+                "paxos_rounds",
+                "Paxos rounds for conditional statements and SERIAL reads",
+                sumTransactions(TransactionStatistics::roundCount));
+        addCounter(
+                "paxos_rounds_preempted",
+                "Rounds that started over for another replica's ballot",
+                sumTransactions(TransactionStatistics::preemptedRoundCount));
+        addCounter(
+                "paxos_proposals_recovered",
+                "Unfinished conditional updates that a later round committed",
+                sumTransactions(TransactionStatistics::recoveredProposalCount));
+    }
+
     private void addCoordinatorMetrics() {
         addGauge("in_flight_requests", "Requests waiting for replicas", sumRequests(RequestStatistics::inFlightCount));
         addCounter("hedged_reads", "Reads sent to a further replica", sumRequests(RequestStatistics::hedgedReadCount));
@@ -283,6 +308,10 @@ final class NodeMetrics {
 
     private long sumRequests(ToLongFunction<RequestStatistics> value) {
         return node.sumShards(shard -> value.applyAsLong(shard.requests()));
+    }
+
+    private long sumTransactions(ToLongFunction<TransactionStatistics> value) {
+        return node.sumShards(shard -> value.applyAsLong(shard.transactions()));
     }
 
     private long sumRepair(ToLongFunction<Counters> value) {

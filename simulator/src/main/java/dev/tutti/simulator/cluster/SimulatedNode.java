@@ -13,6 +13,7 @@ import dev.tutti.cluster.metadata.NodeInfo;
 import dev.tutti.core.runtime.Endpoint;
 import dev.tutti.core.runtime.FileSystem;
 import dev.tutti.core.runtime.Futures;
+import dev.tutti.cql.write.ProgramEvaluator;
 import dev.tutti.replication.DataNode;
 import dev.tutti.replication.NodeEnvironment;
 import dev.tutti.testkit.simulation.SimulatedMachine;
@@ -184,7 +185,8 @@ public final class SimulatedNode implements StartupListener {
                 newProcess.getFileSystem(),
                 DATA_DIRECTORY,
                 openMarker(),
-                _ -> {});
+                _ -> {},
+                ProgramEvaluator::new);
         newProcess.runTask(() -> {
             var _ = DataNode.start(environment, cluster.createSettings(this, seeds, replacedAddress), this)
                     .thenCompose(this::serve)

@@ -72,10 +72,19 @@ public final class CqlClient {
                 beginQuery(consistency, text).writeByte(DEFAULT_TIMESTAMP_FLAG).writeLong(timestamp));
     }
 
+    /** Reads at SERIAL. */
+    public CompletableFuture<CqlResponse> executeSerial(String text) {
+        return sendQuery(beginQuery("SERIAL", text).writeByte(0));
+    }
+
     private static ByteWriter beginQuery(ConsistencyLevel consistency, String text) {
+        return beginQuery(consistency.name(), text);
+    }
+
+    private static ByteWriter beginQuery(String consistencyName, String text) {
         var body = new ByteWriter();
         Wire.writeBytes(body, text.getBytes(UTF_8));
-        return body.writeShort(QueryOptions.CONSISTENCY_NAMES.indexOf(consistency.name()));
+        return body.writeShort(QueryOptions.CONSISTENCY_NAMES.indexOf(consistencyName));
     }
 
     private CompletableFuture<CqlResponse> sendQuery(ByteWriter body) {

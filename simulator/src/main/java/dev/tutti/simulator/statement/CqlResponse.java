@@ -5,6 +5,8 @@ import dev.tutti.core.bytes.Bytes;
 import dev.tutti.cql.protocol.ErrorCode;
 import dev.tutti.cql.protocol.Frame;
 import dev.tutti.cql.protocol.Wire;
+import dev.tutti.cql.types.CollectionType;
+import dev.tutti.cql.types.NativeType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a client learns from one response.
  *
  * @param error null on success
- * @param values the non-null values of all rows, whose columns must be integers within the range of int
+ * @param values the non-null values of all rows, whose columns must be booleans, which become 0 and 1, integers within the range of int, or lists of int
  */
 public record CqlResponse(@Nullable ErrorCode error, String message, List<String> warnings, List<Integer> values) {
     /** The outcome is unknown, as after a timeout. */
@@ -22,6 +24,7 @@ public record CqlResponse(@Nullable ErrorCode error, String message, List<String
             new CqlResponse(ErrorCode.WRITE_TIMEOUT, "the coordinator stopped", List.of(), List.of());
 
     private static final int ROWS_RESULT = 2;
+    private static final int LIST_OPTION_ID = 0x20;
 
     public boolean isSuccess() {
         return error == null;
@@ -49,15 +52,20 @@ public record CqlResponse(@Nullable ErrorCode error, String message, List<String
         int columnCount = body.readInt();
         Wire.readString(body);
         Wire.readString(body);
+        var isList = new boolean[columnCount];
         for (int index = 0; index < columnCount; index++) {
             Wire.readString(body);
-            body.readUnsignedShort();
+            isList[index] = body.readUnsignedShort() == LIST_OPTION_ID;
+            body.skip(isList[index] ? Short.BYTES : 0);
         }
         var values = new ArrayList<Integer>();
-        for (int count = body.readInt() * columnCount; count > 0; count--) {
+        for (int index = 0, count = body.readInt() * columnCount; index < count; index++) {
             byte[] value = Wire.readBytes(body);
-            if (value != null) {
-                values.add(Bytes.getInt(value, value.length - Integer.BYTES));
+            if (value != null && isList[index % columnCount]) {
+                CollectionType.listOf(NativeType.INT)
+                        .forEachItem(value, element -> values.add(Bytes.getInt(element, 0)));
+            } else if (value != null) {
+                values.add(value.length == 1 ? value[0] : Bytes.getInt(value, value.length - Integer.BYTES));
             }
         }
         return values;

@@ -2,7 +2,6 @@ package dev.tutti.replication.request.attempt;
 
 import static dev.tutti.replication.request.RequestFailure.NotCoordinating.UNTRUSTED_CLOCK;
 
-import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.TableMetadata;
 import dev.tutti.core.data.PartitionKey;
 import dev.tutti.core.data.ReadResult;
@@ -149,16 +148,9 @@ public abstract class CoordinatedRequest<T> {
         }
         Route route = context.routes.getRoute(table.keyspaceId(), range);
         int aliveMask = context.peerHealth.findAliveMask(route);
-        if (!route.getPolicy(consistency).isQuorum(aliveMask)) {
-            QuorumPolicy.Group group = route.getPolicy(consistency).getLimitingGroup(aliveMask);
-            int requiredCount = group.requiredCount();
-            int aliveCount = group.countReplicas(aliveMask);
-            return new RequestFailure.Unavailable(
-                    requiredCount,
-                    aliveCount,
-                    "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
-                            + requiredCount + " are required"
-                            + (route.isMoving ? ", both before and after a move" : ""));
+        RequestFailure refusal = route.checkAvailability(consistency, aliveMask);
+        if (refusal != null) {
+            return refusal;
         }
         if (attemptCount == 0 && !hasPassedClockCheck && needsClockCheck(route) && context.pauseGuard.hasPeers()) {
             awaitClockCheck(route);

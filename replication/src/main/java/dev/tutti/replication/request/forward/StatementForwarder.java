@@ -65,6 +65,10 @@ public final class StatementForwarder {
         });
     }
 
+    public ForwardingServer getLocalServer() {
+        return localServer;
+    }
+
     /** See {@link dev.tutti.replication.request.DataService#forward}. */
     public void forward(ForwardedStatement statement, RequestCallback<byte[]> callback) {
         long nowMicros = shard.cluster().getTimeService().getClusterClock().getMicros();

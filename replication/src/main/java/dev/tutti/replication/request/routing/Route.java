@@ -5,7 +5,9 @@ import dev.tutti.cluster.metadata.QuorumPolicy;
 import dev.tutti.cluster.metadata.ReplicaSet;
 import dev.tutti.replication.replica.Fence;
 import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestFailure;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicas that some ranges share at one epoch, and their quorums. A replica is
@@ -69,6 +71,22 @@ public final class Route {
 
     public QuorumPolicy getPolicy(ConsistencyLevel consistency) {
         return policies[consistency.ordinal()];
+    }
+
+    /** Returns the refusal of a request for which the replicas in aliveMask are too few, or null. */
+    public @Nullable RequestFailure checkAvailability(ConsistencyLevel consistency, int aliveMask) {
+        if (getPolicy(consistency).isQuorum(aliveMask)) {
+            return null;
+        }
+        QuorumPolicy.Group group = getPolicy(consistency).getLimitingGroup(aliveMask);
+        int requiredCount = group.requiredCount();
+        int aliveCount = group.countReplicas(aliveMask);
+        return new RequestFailure.Unavailable(
+                requiredCount,
+                aliveCount,
+                "Cannot achieve consistency level " + consistency + ": " + aliveCount + " replicas are alive and "
+                        + requiredCount + " are required"
+                        + (isMoving ? ", both before and after a move" : ""));
     }
 
     /** Returns the replica with the lowest slot in mask, which must not be empty. */

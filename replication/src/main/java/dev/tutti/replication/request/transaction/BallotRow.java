@@ -1,0 +1,99 @@
+package dev.tutti.replication.request.transaction;
+
+import dev.tutti.cluster.metadata.InternalTable;
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.Bytes;
+import dev.tutti.core.data.AtomCursor;
+import dev.tutti.core.data.Atoms;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import dev.tutti.core.data.RowCursor;
+import dev.tutti.core.data.RowKeys;
+import dev.tutti.core.data.RowListWriter;
+import dev.tutti.core.data.RowSlice;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A partition's Paxos state, which is one row of {@link InternalTable#BALLOTS}. Each atom's timestamp is its ballot, so
+ * the ordinary merge keeps the highest of each, and the ordinary purge removes the row.
+ *
+ * <pre>
+ * row tombstone    the commit marker: a QUORUM has every update that was decided up to this ballot
+ * promise cell     no lower ballot is accepted
+ * proposal cell    the accepted update's rows, which may be none
+ * </pre>
+ *
+ * @param promisedBallot the highest of all three ballots
+ * @param acceptedBallot {@link #NO_BALLOT} unless it is above committedBallot
+ */
+record BallotRow(long promisedBallot, long committedBallot, long acceptedBallot, byte[] proposal) {
+    static final long NO_BALLOT = 0;
+
+    private static final int PROMISE_COLUMN = Atoms.FIRST_USER_COLUMN;
+    private static final int PROPOSAL_COLUMN = PROMISE_COLUMN + 1;
+    private static final byte[] ROW_KEY = RowKeys.createRegularKey(Bytes.EMPTY);
+    private static final List<RowSlice> SLICES = List.of(RowSlice.ofRow(ROW_KEY));
+
+    static PartitionKey toBallotKey(PartitionKey key) {
+        return new PartitionKey(InternalTable.BALLOTS.getTableId(key.tableId()), key.token(), key.bytes());
+    }
+
+    static PartitionKey toBaseKey(PartitionKey ballotKey) {
+        return new PartitionKey(InternalTable.getOwnerId(ballotKey.tableId()), ballotKey.token(), ballotKey.bytes());
+    }
+
+    /** The command omits no tombstone, whatever the watermark. */
+    static ReadCommand createRead(PartitionKey ballotKey) {
+        return new ReadCommand(ballotKey, SLICES, false, 1, 0);
+    }
+
+    /** Returns the row that records a vote. */
+    static byte[] encodeVote(VoteMessage vote, RowListWriter writer) {
+        writer.output().clear();
+        writer.beginRow(ROW_KEY);
+        if (vote.committedBallot() != NO_BALLOT) {
+            writer.writeTombstone(Atoms.ROW_TOMBSTONE_COLUMN, null, vote.committedBallot());
+        }
+        if (vote.ballot() != NO_BALLOT) {
+            int columnId = vote.step() == VoteMessage.Step.ACCEPT ? PROPOSAL_COLUMN : PROMISE_COLUMN;
+            writer.writeCell(
+                    columnId, null, vote.ballot(), Atoms.NO_EXPIRY, vote.proposal(), 0, vote.proposal().length);
+        }
+        writer.endRow();
+        return writer.output().takeBytes();
+    }
+
+    /** Decodes a stored row list, together with a commit marker that the caller knows of. */
+    static BallotRow decode(byte[] rows, long knownCommittedBallot) {
+        long promisedBallot = knownCommittedBallot;
+        long committedBallot = knownCommittedBallot;
+        long acceptedBallot = NO_BALLOT;
+        byte[] proposal = Bytes.EMPTY;
+        var atom = new AtomCursor();
+        for (RowCursor row = new RowCursor().reset(rows); row.next(); ) {
+            for (atom.reset(row); atom.next(); ) {
+                promisedBallot = Math.max(promisedBallot, atom.timestamp());
+                if (atom.isTombstone()) {
+                    committedBallot = Math.max(committedBallot, atom.timestamp());
+                } else if (atom.columnId() == PROPOSAL_COLUMN && atom.timestamp() > committedBallot) {
+                    acceptedBallot = atom.timestamp();
+                    proposal = Arrays.copyOfRange(rows, atom.valueOffset(), atom.valueOffset() + atom.valueLength());
+                }
+            }
+        }
+        return new BallotRow(promisedBallot, committedBallot, acceptedBallot, proposal);
+    }
+
+    void writeTo(ByteWriter output) {
+        output.writeLong(promisedBallot)
+                .writeLong(committedBallot)
+                .writeVarLong(acceptedBallot)
+                .writeSizedBytes(proposal);
+    }
+
+    static BallotRow readFrom(ByteReader input) {
+        return new BallotRow(input.readLong(), input.readLong(), input.readVarLong(), input.readSizedBytes());
+    }
+}

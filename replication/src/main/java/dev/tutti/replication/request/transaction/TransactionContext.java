@@ -1,0 +1,57 @@
+package dev.tutti.replication.request.transaction;
+
+import dev.tutti.cluster.time.RequestTime;
+import dev.tutti.cluster.time.TimeService;
+import dev.tutti.core.data.Mutation;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.data.RowMerger;
+import dev.tutti.core.memory.Reusable;
+import dev.tutti.replication.ShardContext;
+import dev.tutti.replication.request.ClockDependency;
+import dev.tutti.replication.request.ConditionEvaluator;
+import dev.tutti.replication.request.ConsistencyLevel;
+import dev.tutti.replication.request.RequestCallback;
+import dev.tutti.replication.request.WriteAcknowledgement;
+import dev.tutti.replication.request.attempt.CoordinatorContext;
+import dev.tutti.replication.request.clock.HybridLogicalClock;
+import dev.tutti.replication.request.read.ReadCoordinator;
+import dev.tutti.replication.request.write.WriteCoordinator;
+import java.util.concurrent.TimeUnit;
+
+/** What the Paxos rounds of one shard share. Confined to the shard's event loop. */
+record TransactionContext(
+        CoordinatorContext context,
+        WriteCoordinator writes,
+        ReadCoordinator reads,
+        PartitionAcceptor acceptor,
+        ConditionEvaluator evaluator,
+        HybridLogicalClock clock,
+        long maxClockOffsetMicros,
+        BackdatedProposals backdatedProposals,
+        TransactionCounters counters,
+        Reusable<RowMerger> merger,
+        Reusable<ReadResultBuilder> resultBuilder) {
+    ShardContext shard() {
+        return context.shard;
+    }
+
+    TimeService timeService() {
+        return context.shard.cluster().getTimeService();
+    }
+
+    /** Returns the latest second that has begun on every correct clock when this node's shows time. */
+    long getSettledSeconds(RequestTime time) {
+        return TimeUnit.MICROSECONDS.toSeconds(time.wallMicros() - 2 * maxClockOffsetMicros);
+    }
+
+    /** Replicates decided rows as an ordinary write. */
+    void commit(
+            PartitionKey key,
+            byte[] rows,
+            ConsistencyLevel consistency,
+            RequestCallback<WriteAcknowledgement> callback) {
+        var time = new RequestTime(shard().getWallMicros(), shard().getMonotonicNanos(), 0);
+        writes.write(new Mutation(key, rows.clone()), time, ClockDependency.NONE, consistency, callback);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tutti.replication.request.transaction;
+
+import dev.tutti.core.bytes.ByteReader;
+import dev.tutti.core.bytes.ByteWriter;
+import dev.tutti.core.bytes.MalformedDataException;
+import dev.tutti.core.data.PartitionKey;
+import dev.tutti.core.data.ReadCommand;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A proposer's request to a {@link PartitionAcceptor}.
+ *
+ * @param key of the base table
+ * @param hlcTime of the atoms that record the vote. All votes of one quorum share it.
+ * @param ballot {@link BallotRow#NO_BALLOT} in a MARK, and in a PREPARE that only reads
+ * @param committedBallot a commit marker that the acceptor may lack, or {@link BallotRow#NO_BALLOT}
+ * @param proposal empty unless the step is ACCEPT
+ * @param reads empty unless the step is PREPARE
+ */
+record VoteMessage(
+        Step step,
+        PartitionKey key,
+        long hlcTime,
+        long ballot,
+        long committedBallot,
+        byte[] proposal,
+        List<RowRead> reads) {
+    /** The ordinal is the wire code. */
+    enum Step {
+        PREPARE,
+        ACCEPT,
+        MARK
+    }
+
+    /** @param returnsRows if false, the acceptor reports only the highest timestamp, of any number of rows */
+    record RowRead(ReadCommand command, boolean returnsRows) {}
+
+    private static final Step[] STEPS = Step.values();
+
+    void writeTo(ByteWriter output) {
+        key.writeTo(output.writeByte(step.ordinal()));
+        output.writeLong(hlcTime)
+                .writeVarLong(ballot)
+                .writeVarLong(committedBallot)
+                .writeSizedBytes(proposal)
+                .writeVarInt(reads.size());
+        for (int index = 0; index < reads.size(); index++) {
+            reads.get(index).command.writeTo(output);
+            output.writeBoolean(reads.get(index).returnsRows);
+        }
+    }
+
+    static VoteMessage readFrom(ByteReader input) {
+        int code = input.readUnsignedByte();
+        if (code >= STEPS.length) {
+            throw new MalformedDataException("unknown step of a vote " + code);
+        }
+        return new VoteMessage(
+                STEPS[code],
+                PartitionKey.readFrom(input),
+                input.readLong(),
+                input.readVarLong(),
+                input.readVarLong(),
+                input.readSizedBytes(),
+                readRowReads(input));
+    }
+
+    private static List<RowRead> readRowReads(ByteReader input) {
+        int count = input.readVarInt();
+        List<RowRead> reads = count == 0 ? List.of() : new ArrayList<>(1);
+        while (reads.size() < count) {
+            reads.add(new RowRead(ReadCommand.readFrom(input), input.readBoolean()));
+        }
+        return reads;
+    }
+}
