@@ -13,6 +13,7 @@ import dev.tutti.server.client.ClientListener;
 import dev.tutti.server.config.Configuration;
 import dev.tutti.server.internode.InternodeNetwork;
 import dev.tutti.server.monitoring.RequestMonitor;
+import dev.tutti.server.runtime.BlockLoaders;
 import dev.tutti.server.runtime.DiskMarkerFiles;
 import dev.tutti.server.runtime.NettyEventLoop;
 import dev.tutti.server.runtime.NodeThreads;
@@ -44,6 +45,7 @@ public final class NodeStack implements AutoCloseable {
     private final PasswordAuthenticator authenticator;
     private final ProcessorAffinity affinity;
     private final NodeThreads threads;
+    private final BlockLoaders blockLoaders;
     private final InternodeNetwork network;
     private DiskMarker marker = DiskMarker.createVolatile();
     private boolean isMarkerDisabled;
@@ -61,11 +63,16 @@ public final class NodeStack implements AutoCloseable {
             loopFailure.completeExceptionally(failure);
             failureListener.accept(failure);
         });
+        blockLoaders = new BlockLoaders(configuration.disk(), threads.getShardLoops());
         network = new InternodeNetwork(configuration.node().listenAddress(), configuration.internode(), tls, threads);
     }
 
     ProcessorAffinity getAffinity() {
         return affinity;
+    }
+
+    BlockLoaders getBlockLoaders() {
+        return blockLoaders;
     }
 
     InternodeNetwork getNetwork() {
@@ -165,6 +172,10 @@ public final class NodeStack implements AutoCloseable {
     @Override
     public void close() {
         threads.close();
+        // After an interrupt the loops may still run, and use their rings.
+        if (!Thread.currentThread().isInterrupted()) {
+            blockLoaders.close();
+        }
         try {
             marker.close();
         } catch (IOException e) {

@@ -285,6 +285,7 @@ public final class TuttiServer implements AutoCloseable, AdminTarget, StartupLis
                 state,
                 usableDiskBytes,
                 stack.getThreads().getSyncTimers().getMaxPendingDuration(),
+                stack.getBlockLoaders(),
                 listener == null ? 0 : listener.getConnectionCount(),
                 stack.getTls().getCertificateExpiry(),
                 stack.getNetwork().findRecentIncompatibility());

@@ -20,6 +20,11 @@ public record CacheBudget(long totalBytes) {
         return totalBytes / SMALL_SHARE_DIVISOR;
     }
 
+    /** Returns the size of the hash table for blocks off the heap, which exists once the node reads from its disk. */
+    public long getBlockTableBytes() {
+        return totalBytes / SMALL_SHARE_DIVISOR;
+    }
+
     public long getMaxLargeBlockBytes() {
         return 2 * getBlockBytes();
     }

@@ -13,6 +13,7 @@ package dev.tutti.storage;
  * @param diskReadCount reads that left the loop because they needed the disk or were long
  * @param readBlockCount data blocks read by reads
  * @param scannedBlockCount data blocks read by closed scanners
+ * @param blockCacheBytes the memory of the block cache off the heap
  */
 public record StorageStatistics(
         int fileCount,
@@ -36,4 +37,6 @@ public record StorageStatistics(
         long cacheHitCount,
         long diskReadCount,
         long readBlockCount,
-        long scannedBlockCount) {}
+        long scannedBlockCount,
+        long blockCacheBytes,
+        long blockCacheHitCount) {}

@@ -27,4 +27,9 @@ public interface BlockLoader {
      * read completes once, on the loop, in any order, and never within this call.
      */
     void loadBlocks(List<? extends Read> reads);
+
+    /** Returns the memory in which the caller should cache blocks; null if the page cache keeps what this loads. */
+    default @Nullable CacheMemory getCacheMemory() {
+        return null;
+    }
 }

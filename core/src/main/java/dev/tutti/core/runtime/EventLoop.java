@@ -53,7 +53,7 @@ public interface EventLoop extends Executor {
     <T> CompletableFuture<T> submitBlocking(WorkClass workClass, Callable<T> task);
 
     /** Returns a loader whose reads complete on this loop. */
-    default BlockLoader createBlockLoader() {
+    default BlockLoader getBlockLoader() {
         return new ThreadBlockLoader(this);
     }
 

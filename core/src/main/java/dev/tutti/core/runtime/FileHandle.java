@@ -12,7 +12,10 @@ public interface FileHandle extends Closeable {
      */
     void read(long position, byte[] target, int offset, int length) throws IOException;
 
-    /** Reads exactly length bytes if that needs no disk access; otherwise returns false. Safe on an event loop. */
+    /**
+     * Reads exactly length bytes if that needs no disk access; otherwise returns false. It may also return false without
+     * looking, if little of the file has been in memory recently. Safe on an event loop.
+     */
     boolean tryRead(long position, byte[] target, int offset, int length) throws IOException;
 
     /** @throws DiskFullException if space ran out, possibly after a partial write */

@@ -13,6 +13,8 @@ import dev.tutti.replication.request.RequestStatistics;
 import dev.tutti.replication.request.TransactionStatistics;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.Transfer;
+import dev.tutti.server.runtime.BlockLoaders;
+import dev.tutti.server.runtime.DiskReadTally;
 import dev.tutti.server.runtime.LoopOverruns.Tally;
 import dev.tutti.server.runtime.NodeThreads;
 import dev.tutti.storage.StorageStatistics;
@@ -88,6 +90,7 @@ final class NodeMetrics {
         collector.addTransactionMetrics();
         collector.addConvergenceMetrics();
         collector.addStorageMetrics();
+        collector.addBlockMetrics(node.server().blockLoaders());
         return collector.metrics.build();
     }
 
@@ -304,6 +307,24 @@ final class NodeMetrics {
         addCounter(
                 "storage_disk_reads", "Reads that waited for the disk", sumStorage(StorageStatistics::diskReadCount));
         addCounter("storage_read_blocks", "Blocks read by reads", sumStorage(StorageStatistics::readBlockCount));
+    }
+
+    private void addBlockMetrics(BlockLoaders loaders) {
+        DiskReadTally tally = loaders.getTally();
+        metrics.metricSnapshot(HistogramSnapshot.builder()
+                .name(PREFIX + "disk_read_duration_seconds")
+                .help("Time to load one block from the disk")
+                .dataPoint(HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(
+                                ClassicHistogramBuckets.of(DiskReadTally.getBoundsSeconds(), tally.getReadCounts()))
+                        .sum(tally.getTotalNanos() / 1e9)
+                        .build())
+                .build());
+        addCounter("disk_read_bytes", "Size of the loaded blocks", tally.getTotalBytes());
+        addCounter("disk_read_submissions", "Batches of loads sent through io_uring", tally.getSubmissionCount());
+        addGauge("disk_io_uring", "1 if blocks are loaded through io_uring", loaders.isUsingIoUring() ? 1 : 0);
+        addGauge("block_cache_bytes", "Blocks cached off the heap", sumStorage(StorageStatistics::blockCacheBytes));
+        addCounter("block_cache_hits", "Blocks found there", sumStorage(StorageStatistics::blockCacheHitCount));
     }
 
     private long sumRequests(ToLongFunction<RequestStatistics> value) {

@@ -10,6 +10,7 @@ import dev.tutti.server.api.NodeReport;
 import dev.tutti.server.api.ProcessState;
 import dev.tutti.server.api.RequestReport;
 import dev.tutti.server.api.Stall;
+import dev.tutti.server.runtime.BlockLoaders;
 import dev.tutti.server.runtime.NodeThreads;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public final class NodeMonitor {
             ProcessState state,
             long usableDiskBytes,
             Duration pendingSyncDuration,
+            BlockLoaders blockLoaders,
             int clientConnectionCount,
             Optional<Instant> certificateExpiry,
             Optional<String> peerIncompatibility) {}

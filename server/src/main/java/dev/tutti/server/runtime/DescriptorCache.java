@@ -30,13 +30,13 @@ final class DescriptorCache {
     }
 
     private final long maxOpenCount;
-    private final IoFunction<Path, FileHandle> opener;
+    private final IoFunction<Path, DirectReadable> opener;
     private final Set<CachedHandle> handles = ConcurrentHashMap.newKeySet();
 
     /** The handles with an open file, next to be evicted first. Guarded by this. */
     private final SequencedSet<CachedHandle> evictionQueue = new LinkedHashSet<>();
 
-    DescriptorCache(long maxOpenCount, IoFunction<Path, FileHandle> opener) {
+    DescriptorCache(long maxOpenCount, IoFunction<Path, DirectReadable> opener) {
         this.maxOpenCount = maxOpenCount;
         this.opener = opener;
     }
@@ -101,13 +101,13 @@ final class DescriptorCache {
         evictionQueue.remove(handle);
     }
 
-    private final class CachedHandle implements FileHandle {
+    private final class CachedHandle implements DirectReadable {
         private final Path path;
 
         /** Opening and using the file take the read lock, and closing it the write lock. */
         private final StampedLock lock = new StampedLock();
 
-        private volatile @Nullable FileHandle delegate;
+        private volatile @Nullable DirectReadable delegate;
         private volatile boolean isRecentlyUsed;
         private volatile boolean isPinned;
         private boolean isClosed;
@@ -131,7 +131,7 @@ final class DescriptorCache {
             if (isClosed) {
                 throw new ClosedChannelException();
             }
-            FileHandle file = delegate;
+            DirectReadable file = delegate;
             if (file == null) {
                 evictFiles(maxOpenCount - 1);
                 file = openWithRetry(path, opener);
@@ -194,6 +194,12 @@ final class DescriptorCache {
             // This needs no lock: DiskFileHandle returns false once it is closed.
             FileHandle file = delegate;
             return file != null && file.tryRead(position, target, offset, length);
+        }
+
+        @Override
+        public @Nullable SharedDescriptor acquireDirectDescriptor() {
+            DirectReadable file = delegate;
+            return file == null ? null : file.acquireDirectDescriptor();
         }
 
         @Override

@@ -1,7 +1,6 @@
 package dev.tutti.server.runtime;
 
 import dev.tutti.core.runtime.DiskFullException;
-import dev.tutti.core.runtime.FileHandle;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,9 +8,10 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /** A file on a real disk. */
-final class DiskFileHandle implements FileHandle {
+final class DiskFileHandle implements DirectReadable {
     static final int NO_DESCRIPTOR = -1;
 
     /** The JDK copies each transfer through a native buffer of its size, which it then keeps for the thread. */
@@ -19,6 +19,14 @@ final class DiskFileHandle implements FileHandle {
 
     /** Copying this much from the page cache holds an event loop about as long as sending it does. */
     private static final int MAX_NON_BLOCKING_READ_BYTES = 2 << 20;
+
+    /** A hit in the page cache saves about as much CPU as this many misses cost. */
+    private static final int PROBE_CREDIT_PER_HIT = 16;
+
+    private static final int MAX_PROBE_CREDIT = 256;
+
+    /** A file without credit is looked up in the page cache by one read in this many. */
+    private static final int PROBE_SAMPLING_INTERVAL = 32;
 
     private final Path path;
     private final FileChannel channel;
@@ -28,9 +36,17 @@ final class DiskFileHandle implements FileHandle {
     private final StampedLock descriptorLock = new StampedLock();
 
     private int descriptor;
+    private volatile @Nullable SharedDescriptor directReadDescriptor;
 
-    /** @param descriptor for writes if isDirect, and otherwise for {@link #tryRead}; negative if there is none */
-    DiskFileHandle(Path path, FileChannel channel, int descriptor, boolean isDirect) {
+    /** Counts down, to -PROBE_SAMPLING_INTERVAL. It is only a hint, so races are harmless. */
+    private int probeCredit = MAX_PROBE_CREDIT;
+
+    /**
+     * @param descriptor for writes if isDirect, and otherwise for {@link #tryRead}; negative if there is none
+     * @param directReadDescriptor for {@link #acquireDirectDescriptor}; negative if there is none
+     */
+    DiskFileHandle(Path path, FileChannel channel, int descriptor, boolean isDirect, int directReadDescriptor) {
+        this.directReadDescriptor = directReadDescriptor < 0 ? null : new SharedDescriptor(directReadDescriptor);
         this.path = path;
         this.channel = channel;
         this.descriptor = descriptor;
@@ -59,7 +75,24 @@ final class DiskFileHandle implements FileHandle {
     }
 
     @Override
+    public @Nullable SharedDescriptor acquireDirectDescriptor() {
+        SharedDescriptor shared = directReadDescriptor;
+        return shared != null && shared.tryAcquire() ? shared : null;
+    }
+
+    @Override
     public boolean tryRead(long position, byte[] target, int offset, int length) {
+        int credit = probeCredit - 1;
+        if (credit < 0 && credit > -PROBE_SAMPLING_INTERVAL) {
+            probeCredit = credit;
+            return false;
+        }
+        boolean isRead = readCached(position, target, offset, length);
+        probeCredit = Math.min(MAX_PROBE_CREDIT, Math.max(0, credit) + (isRead ? PROBE_CREDIT_PER_HIT : 0));
+        return isRead;
+    }
+
+    private boolean readCached(long position, byte[] target, int offset, int length) {
         long stamp = descriptorLock.tryReadLock();
         if (stamp == 0) {
             return false;
@@ -125,6 +158,11 @@ final class DiskFileHandle implements FileHandle {
             if (descriptor >= 0) {
                 Linux.closeDescriptor(descriptor);
                 descriptor = NO_DESCRIPTOR;
+            }
+            SharedDescriptor shared = directReadDescriptor;
+            directReadDescriptor = null;
+            if (shared != null) {
+                shared.release();
             }
         } finally {
             descriptorLock.unlockWrite(stamp);

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The machine's file system. */
 public final class DiskFileSystem implements FileSystem {
-    /** A file takes two descriptors, so read-only files get 10% of the limit; see {@link DescriptorShare}. */
-    private static final int DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE = 20;
+    /** A file takes three descriptors, so read-only files get 10% of the limit; see {@link DescriptorShare}. */
+    private static final int DESCRIPTOR_LIMIT_PER_READ_ONLY_FILE = 30;
 
     private final DescriptorCache descriptors;
     private volatile @Nullable StandbyFiles standbyFiles;
@@ -70,18 +70,22 @@ public final class DiskFileSystem implements FileSystem {
                 : descriptors.openWithRetry(file, path -> openDescriptors(path, mode));
     }
 
-    private static FileHandle openDescriptors(Path file, Mode mode) throws IOException {
+    private static DiskFileHandle openDescriptors(Path file, Mode mode) throws IOException {
         FileChannel channel = switch (mode) {
             case READ -> FileChannel.open(file, READ);
             case WRITE -> openOrCreate(file);
             case SYNCHRONOUS -> FileChannel.open(file, WRITE, DSYNC);
         };
         if (!Linux.IS_AVAILABLE) {
-            return new DiskFileHandle(file, channel, DiskFileHandle.NO_DESCRIPTOR, false);
+            return new DiskFileHandle(file, channel, DiskFileHandle.NO_DESCRIPTOR, false, DiskFileHandle.NO_DESCRIPTOR);
         }
         boolean isDirect = mode == Mode.SYNCHRONOUS;
         return new DiskFileHandle(
-                file, channel, isDirect ? Linux.openForDirectWrites(file) : Linux.openForPointReads(file), isDirect);
+                file,
+                channel,
+                isDirect ? Linux.openForDirectWrites(file) : Linux.openForPointReads(file),
+                isDirect,
+                mode == Mode.READ ? Linux.openForDirectReads(file) : DiskFileHandle.NO_DESCRIPTOR);
     }
 
     private static FileChannel openOrCreate(Path file) throws IOException {

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.tutti.core.runtime.FileSystem;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -29,6 +30,10 @@ public final class Linux {
     private static final int AFFINITY_MASK_BYTES = 128;
 
     private static final int O_RDONLY_CLOEXEC = 0x80000;
+    private static final int PROT_READ_WRITE = 3;
+    private static final int MAP_SHARED_POPULATE = 0x8001;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final long MAP_FAILED = -1;
     private static final int O_WRONLY_DSYNC_CLOEXEC = 0x81001;
 
     /** Zero on an architecture whose value is not known here. */
@@ -72,10 +77,15 @@ public final class Linux {
         static final MethodHandle PREADV2 =
                 link("preadv2", JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT, JAVA_LONG, JAVA_INT);
 
-        static final MethodHandle CACHESTAT = Linker.nativeLinker()
+        static final MethodHandle MMAP =
+                link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
+        static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
+
+        static final MethodHandle SYSCALL = Linker.nativeLinker()
                 .downcallHandle(
                         Linker.nativeLinker().defaultLookup().findOrThrow("syscall"),
-                        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+                        FunctionDescriptor.of(
+                                JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
                         Linker.Option.firstVariadicArg(1));
 
         static final int PAGE_BYTES = getPageBytes();
@@ -147,6 +157,52 @@ public final class Linux {
         return O_DIRECT == 0 ? -1 : openDescriptor(file, O_WRONLY_DSYNC_CLOEXEC | O_DIRECT);
     }
 
+    /** Returns a descriptor whose reads bypass the page cache, or a negative value on failure. */
+    static int openForDirectReads(Path file) {
+        return O_DIRECT == 0 ? -1 : openDescriptor(file, O_RDONLY_CLOEXEC | O_DIRECT);
+    }
+
+    /** Makes a system call whose further arguments are zero, and returns its result, which is -1 on failure. */
+    static long callSystem(long number, long first, long second, long third, long fourth) {
+        try {
+            return (long) Functions.SYSCALL.invokeExact(number, first, second, third, fourth, 0L, 0L);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot make system call number=" + number, e);
+        }
+    }
+
+    /** Returns zeroed pages, which take memory once they are written, until {@link #unmap}. */
+    static MemorySegment mapAnonymous(long byteCount) throws IOException {
+        return mapMemory(byteCount, MAP_PRIVATE_ANONYMOUS, -1, 0);
+    }
+
+    static MemorySegment mapShared(int descriptor, long offset, long byteCount) throws IOException {
+        return mapMemory(byteCount, MAP_SHARED_POPULATE, descriptor, offset);
+    }
+
+    @SuppressWarnings("restricted") // The launcher enables native access.
+    private static MemorySegment mapMemory(long byteCount, int flags, int descriptor, long offset) throws IOException {
+        long address;
+        try {
+            address = (long) Functions.MMAP.invokeExact(0L, byteCount, PROT_READ_WRITE, flags, descriptor, offset);
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call mmap", e);
+        }
+        if (address == MAP_FAILED) {
+            throw new IOException("cannot map byteCount=" + byteCount + " of memory");
+        }
+        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+    }
+
+    /** Any later access to memory crashes the process. */
+    static void unmap(MemorySegment memory) {
+        try {
+            var _ = (int) Functions.MUNMAP.invokeExact(memory.address(), memory.byteSize());
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call munmap", e);
+        }
+    }
+
     private static int openDescriptor(Path file, int flags) {
         try (Arena arena = Arena.ofConfined()) {
             return (int) Functions.OPEN.invokeExact(arena.allocateFrom(file.toString()), flags);
@@ -203,16 +259,11 @@ public final class Linux {
      * A read with RWF_NOWAIT does not wait for missing pages, but may submit their I/O, which blocks while the device's
      * queue is full. Returns false before Linux 6.5, which lacks cachestat.
      */
-    private static boolean isKnownUncached(int descriptor, long position, int length, MemorySegment memory)
-            throws Throwable {
+    private static boolean isKnownUncached(int descriptor, long position, int length, MemorySegment memory) {
         memory.set(JAVA_LONG, CACHESTAT_RANGE, position);
         memory.set(JAVA_LONG, CACHESTAT_RANGE + Long.BYTES, length);
-        long status = (long) Functions.CACHESTAT.invokeExact(
-                SYS_CACHESTAT,
-                (long) descriptor,
-                memory.address() + CACHESTAT_RANGE,
-                memory.address() + CACHESTAT_RESULT,
-                0L);
+        long status = callSystem(
+                SYS_CACHESTAT, descriptor, memory.address() + CACHESTAT_RANGE, memory.address() + CACHESTAT_RESULT, 0);
         long pageCount = (position + length - 1) / Functions.PAGE_BYTES - position / Functions.PAGE_BYTES + 1;
         return status == 0 && memory.get(JAVA_LONG, CACHESTAT_RESULT) < pageCount;
     }

@@ -2,9 +2,11 @@ package dev.tutti.server.runtime;
 
 import dev.tutti.core.memory.MemoryAccount;
 import dev.tutti.core.memory.MemoryBudget;
+import dev.tutti.core.runtime.BlockLoader;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.EventLoop;
+import dev.tutti.core.runtime.ThreadBlockLoader;
 import dev.tutti.core.runtime.WorkClass;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -39,6 +41,7 @@ public final class NettyEventLoop implements EventLoop {
     private final ArrayDeque<Runnable> flushes = new ArrayDeque<>();
     private final ArrayDeque<Runnable> backgroundSteps = new ArrayDeque<>();
     private volatile LoopThread thread;
+    private volatile BlockLoader blockLoader = new ThreadBlockLoader(this);
 
     /** @param thread a thread that has not started, and that runs the loop first */
     NettyEventLoop(LoopThread thread, MemoryBudget memoryBudget, Function<WorkClass, Executor> workers) {
@@ -52,6 +55,16 @@ public final class NettyEventLoop implements EventLoop {
     @Override
     public MemoryAccount getMemory() {
         return memory;
+    }
+
+    @Override
+    public BlockLoader getBlockLoader() {
+        return blockLoader;
+    }
+
+    /** Call this before a storage engine opens on this loop. */
+    void setBlockLoader(BlockLoader blockLoader) {
+        this.blockLoader = blockLoader;
     }
 
     MovableIoLoop getIoLoop() {

@@ -91,7 +91,7 @@ class DiskFileSystemTest {
         for (Path file : files) {
             descriptorCount += listDescriptorFlags(file).size();
         }
-        assertThat(descriptorCount).isLessThanOrEqualTo(2 * maxOpenCount);
+        assertThat(descriptorCount).isLessThanOrEqualTo(3 * maxOpenCount);
 
         limited.delete(files.get(0));
         limited.rename(files.get(1), files.get(2));
@@ -114,7 +114,7 @@ class DiskFileSystemTest {
             if (attemptCount.incrementAndGet() < 3) {
                 throw new FileSystemException(path.toString(), null, "Too many open files");
             }
-            return fileSystem.open(path, Mode.READ);
+            return (DirectReadable) fileSystem.open(path, Mode.READ);
         });
 
         try (FileHandle handle = cache.openFile(file)) {

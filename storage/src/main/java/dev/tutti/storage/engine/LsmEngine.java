@@ -477,7 +477,9 @@ public final class LsmEngine implements StorageEngine {
                 reads.getCacheHitCount(),
                 reads.getDiskReadCount(),
                 reads.getBlockCount(),
-                scans.getBlockCount());
+                scans.getBlockCount(),
+                reads.getStoredBlocks().getSizeBytes(),
+                reads.getStoredBlocks().getHitCount());
     }
 
     private void stopAfterFailure(IOException failure) {
@@ -504,6 +506,7 @@ public final class LsmEngine implements StorageEngine {
                     })
                     .thenCompose(_ -> tasks.awaitIdle())
                     .thenCompose(_ -> {
+                        reads.getStoredBlocks().close();
                         catalog.close();
                         return log.close();
                     })

@@ -141,6 +141,8 @@ final class BlockReader {
                 return null;
             }
         } catch (IOException | MalformedDataException e) {
+            // The disk may return the block intact later.
+            storedFileId = NONE;
             throw describeDamage(file, segment, index, entry, e);
         }
         if (plan != null) {

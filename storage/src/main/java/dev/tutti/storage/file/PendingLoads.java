@@ -17,9 +17,11 @@ public final class PendingLoads {
     }
 
     private final BlockLoader loader;
+    private final StoredBlockCache cache;
     private final Map<BlockAddress, Load> loadsByBlock = new HashMap<>();
 
-    public PendingLoads(BlockLoader loader) {
+    public PendingLoads(BlockLoader loader, StoredBlockCache cache) {
+        this.cache = cache;
         this.loader = loader;
     }
 
@@ -66,6 +68,9 @@ public final class PendingLoads {
         @Override
         public void complete(@Nullable IOException failure) {
             loadsByBlock.remove(block);
+            if (failure == null) {
+                cache.offerLoadedBlock(block.file().getId(), block.offset(), stored);
+            }
             listeners.forEach(listener -> listener.onLoaded(block, failure == null ? stored : null));
         }
     }

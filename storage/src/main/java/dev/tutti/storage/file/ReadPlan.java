@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadPlan {
     private final BlockCache cache;
+    private final StoredBlockCache storedBlocks;
     private final List<BlockAddress> missingBlocks = new ArrayList<>();
     private Map<BlockAddress, byte[]> loadedBlocks = Map.of();
     private long remainingBytes;
+    private boolean isScan;
     private boolean isComplete;
     private boolean isAbandoned;
 
-    public ReadPlan(BlockCache cache) {
+    public ReadPlan(BlockCache cache, StoredBlockCache storedBlocks) {
+        this.storedBlocks = storedBlocks;
         this.cache = cache;
     }
 
@@ -36,6 +39,16 @@ public final class ReadPlan {
         missingBlocks.clear();
         isComplete = true;
         isAbandoned = false;
+        isScan = false;
+    }
+
+    /**
+     * Starts the attempt of a range scan, which is abandoned at its first missing block, since it would need a round for
+     * each. It adds nothing to the cache of stored blocks.
+     */
+    public void beginScan() {
+        begin(Map.of(), 0);
+        isScan = true;
     }
 
     public boolean isComplete() {
@@ -71,15 +84,22 @@ public final class ReadPlan {
                 return false;
             }
         }
+        if (!isScan && storedBlocks.copyBlock(file.getId(), offset, target.array(), length, loadedBlocks.isEmpty())) {
+            return true;
+        }
         boolean isRead = file.getHandle().tryRead(offset, target.array(), 0, length);
         if (!isRead) {
             addBlock(new BlockAddress(file, offset, length));
+        } else if (!isScan) {
+            storedBlocks.addResidentBlock(file.getId(), offset, target.array(), length);
         }
         return isRead;
     }
 
     void addBlock(BlockAddress block) {
-        if (!loadedBlocks.containsKey(block) && !missingBlocks.contains(block)) {
+        if (!loadedBlocks.containsKey(block)
+                && !missingBlocks.contains(block)
+                && (isScan || !storedBlocks.containsBlock(block))) {
             missingBlocks.add(block);
             remainingBytes -= block.length();
             isComplete = false;

@@ -7,6 +7,7 @@ import dev.tutti.core.data.RangeScanScope;
 import dev.tutti.core.data.ReadCommand;
 import dev.tutti.core.data.ReadResult;
 import dev.tutti.core.data.ReadResultBuilder;
+import dev.tutti.core.runtime.BlockLoader;
 import dev.tutti.core.runtime.Futures;
 import dev.tutti.storage.CacheBudget;
 import dev.tutti.storage.ReadCallback;
@@ -22,6 +23,7 @@ import dev.tutti.storage.file.FileStore;
 import dev.tutti.storage.file.LiveFile;
 import dev.tutti.storage.file.PendingLoads;
 import dev.tutti.storage.file.ReadPlan;
+import dev.tutti.storage.file.StoredBlockCache;
 import dev.tutti.storage.memtable.Memtable;
 import dev.tutti.storage.rows.RowChunks;
 import dev.tutti.storage.task.StorageTasks;
@@ -55,6 +57,7 @@ public final class ReadService {
     private final FileStore store;
     private final PartitionCache cache;
     private final BlockCache blockCache;
+    private final StoredBlockCache storedBlocks;
     private final ReadPlan plan;
     private final PendingLoads loads;
     private final ReadThreads threads;
@@ -82,8 +85,10 @@ public final class ReadService {
         cache = new PartitionCache(limits, rangeCount);
         CacheBudget budget = limits.cacheBudget();
         blockCache = new BlockCache(budget.getBlockBytes(), budget.getMaxLargeBlockBytes(), settings.blockBytes());
-        plan = new ReadPlan(blockCache);
-        loads = new PendingLoads(tasks.getLoop().createBlockLoader());
+        BlockLoader loader = tasks.getLoop().getBlockLoader();
+        storedBlocks = new StoredBlockCache(tasks, loader.getCacheMemory(), budget.getBlockTableBytes());
+        plan = new ReadPlan(blockCache, storedBlocks);
+        loads = new PendingLoads(loader, storedBlocks);
         threads = new ReadThreads(tasks);
         loopReader = new PartitionReader(plan, limits);
         loopRangeReader = new RangeReader(plan, rangeCount, limits);
@@ -115,8 +120,7 @@ public final class ReadService {
         }
         View view = catalog.getView();
         ReadResult result;
-        // A range scan learns its blocks one after another, so it would need a round for each.
-        plan.begin(Map.of(), 0);
+        plan.beginScan();
         try {
             result = loopRangeReader.read(command, scope, view);
         } catch (DamagedBlockException e) {
@@ -238,7 +242,8 @@ public final class ReadService {
     public void resizeCache() {
         cache.resize(tasks.getLoop().getMemory().getOverdraftShareBytes()
                 + store.getCachedIndexBytes()
-                + blockCache.getLargeBlockBytes());
+                + blockCache.getLargeBlockBytes()
+                + storedBlocks.getHeapBytes());
     }
 
     private static List<RowChunks> snapshotMemtables(View view, PartitionKey key) {
@@ -439,12 +444,17 @@ public final class ReadService {
     }
 
     private void failRead(DamagedBlockException damagedBlock, ReadCallback callback) {
+        storedBlocks.excludeFile(damagedBlock.getFileId());
         damage.reportBlock(damagedBlock);
         callback.onFailure(DamageTracker.describeFailure(damagedBlock));
     }
 
     public PartitionCache getCache() {
         return cache;
+    }
+
+    public StoredBlockCache getStoredBlocks() {
+        return storedBlocks;
     }
 
     public long getReadCount() {

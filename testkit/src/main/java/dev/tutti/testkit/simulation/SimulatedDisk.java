@@ -24,6 +24,8 @@ public final class SimulatedDisk {
     private long capacityBytes = DEFAULT_CAPACITY_BYTES;
     private double cacheMissProbability = 0.1;
     private double blockLoadFailureProbability = 0.05;
+    private int minCacheChunkCount;
+    private int maxCacheChunkCount = 4;
     /** Stands for the inode numbers and birth times of all files. */
     private long copyId = 1;
 
@@ -119,7 +121,12 @@ public final class SimulatedDisk {
 
     /** Inverts a random bit of the byte at position, in the page cache and on the medium. */
     public void flipBit(Path file, int position) {
-        getInode(file).flipBit(position, random.nextInt(Byte.SIZE));
+        flipBit(file, position, random.nextInt(Byte.SIZE));
+    }
+
+    /** A second call with the same arguments restores the content. */
+    public void flipBit(Path file, int position, int bitIndex) {
+        getInode(file).flipBit(position, bitIndex);
     }
 
     /** Makes the next failureCount reads that include the byte at position fail, as an unreadable sector does. */
@@ -206,6 +213,16 @@ public final class SimulatedDisk {
 
     boolean drawCacheMiss() {
         return random.nextDouble() < cacheMissProbability;
+    }
+
+    /** Fixes the number of chunks that each shard's block cache may hold. By default it changes at random. */
+    public void setBlockCacheChunkCount(int chunkCount) {
+        minCacheChunkCount = chunkCount;
+        maxCacheChunkCount = chunkCount;
+    }
+
+    int drawBlockCacheChunkCount() {
+        return random.nextInt(minCacheChunkCount, maxCacheChunkCount + 1);
     }
 
     boolean drawBlockLoadFailure() {

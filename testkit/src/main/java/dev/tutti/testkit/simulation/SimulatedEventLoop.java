@@ -5,10 +5,7 @@ import dev.tutti.core.runtime.BlockLoader;
 import dev.tutti.core.runtime.Cancellable;
 import dev.tutti.core.runtime.Clock;
 import dev.tutti.core.runtime.EventLoop;
-import dev.tutti.core.runtime.ThreadBlockLoader;
 import dev.tutti.core.runtime.WorkClass;
-import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
@@ -127,17 +124,9 @@ final class SimulatedEventLoop implements EventLoop {
         return future;
     }
 
-    /** Each read has its own latency, so those of one batch complete in any order. */
     @Override
-    public BlockLoader createBlockLoader() {
-        var threads = new ThreadBlockLoader(this);
-        return reads -> reads.forEach(read -> {
-            if (process.getDisk().drawBlockLoadFailure()) {
-                schedule(drawHalfDiskLatencyNanos(), () -> read.complete(new IOException("the block load failed")));
-            } else {
-                threads.loadBlocks(List.of(read));
-            }
-        });
+    public BlockLoader getBlockLoader() {
+        return new SimulatedBlockLoader(this, process.getDisk(), this::drawHalfDiskLatencyNanos);
     }
 
     /** Completes future with the result or the exception of task. */
